@@ -1,4 +1,4 @@
-Superseded in part by [standbys](standbys.md), [kept-histories](kept-histories.md) and [in-process-restart](in-process-restart.md): "Not covered" and the gap in "Confirmed states" are closed, and a node restarts after a fork.
+Superseded in part by [standbys](standbys.md), [kept-histories](kept-histories.md) and [in-process-restart](in-process-restart.md): "Not covered" and the gap in "Confirmed states" are closed, and a node restarts after a fork. [rebuild-descent-and-order](rebuild-descent-and-order.md) replaces "Two rebuilds" and the limits of the simulated faults.
 
 # A disposable metadata store
 

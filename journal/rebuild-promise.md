@@ -1,3 +1,5 @@
+Superseded by [rebuild-descent-and-order](rebuild-descent-and-order.md): the promise is durable, and every rebuild asks for it.
+
 # A node promises a rebuild to accept no later state
 
 2027-01-09

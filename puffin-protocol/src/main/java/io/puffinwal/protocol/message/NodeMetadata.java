@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation the last incarnation that began on the data directory; 0 if none
  * @param storedState the latest cluster state that the node has accepted, encoded as in the
  *     metadata store; empty if it has none
+ * @param promisedVersion the version of the last {@link PrepareRebuild} that the node has accepted;
+ *     0 if its state includes such a rebuild
  */
 @SuppressWarnings("ArrayRecordComponent") // Never modified; equals compares its content.
 public record NodeMetadata(
@@ -20,7 +22,8 @@ public record NodeMetadata(
     @Field(3) Status status,
     @Field(4) boolean refusesStore,
     @Field(5) long incarnation,
-    @Field(6) byte[] storedState)
+    @Field(6) byte[] storedState,
+    @Field(7) long promisedVersion)
     implements Message {
   /** The progress of the node's start. */
   public enum Status {
@@ -38,18 +41,32 @@ public record NodeMetadata(
         && status == metadata.status
         && refusesStore == metadata.refusesStore
         && incarnation == metadata.incarnation
+        && promisedVersion == metadata.promisedVersion
         && Arrays.equals(storedState, metadata.storedState);
   }
 
   @Override
   public int hashCode() {
     return Objects.hash(
-        clusterId, nodeId, status, refusesStore, incarnation, Arrays.hashCode(storedState));
+        clusterId,
+        nodeId,
+        status,
+        refusesStore,
+        incarnation,
+        Arrays.hashCode(storedState),
+        promisedVersion);
   }
 
   @Override
   public String toString() {
-    return "NodeMetadata[clusterId=%s, nodeId=%s, status=%s, refusesStore=%s, incarnation=%d, storedStateBytes=%d]"
-        .formatted(clusterId, nodeId, status, refusesStore, incarnation, storedState.length);
+    return "NodeMetadata[clusterId=%s, nodeId=%s, status=%s, refusesStore=%s, incarnation=%d, storedStateBytes=%d, promisedVersion=%d]"
+        .formatted(
+            clusterId,
+            nodeId,
+            status,
+            refusesStore,
+            incarnation,
+            storedState.length,
+            promisedVersion);
   }
 }

@@ -1,7 +1,10 @@
 package io.puffinwal.protocol.message;
 
 /**
- * Like {@link GetNodeMetadata}. The node also promises to accept no later cluster state until a new
- * read of the metadata store yields an acceptable one.
+ * Like {@link GetNodeMetadata}. The node also promises, durably, to accept no later cluster state
+ * that precedes the rebuild.
+ *
+ * @param version that of the rebuilt state. Release 0.3.0 neither sends nor reads it; that promise
+ *     ends once a new read of the metadata store yields an acceptable state
  */
-public record PrepareRebuild() implements Message {}
+public record PrepareRebuild(@Field(1) long version) implements Message {}

@@ -108,7 +108,12 @@ final class AutomaticRebuilder {
           "No node that answered holds the later state for which the metadata store was flagged.");
     }
     return rebuild
-        .apply(/* acceptsFork= */ false)
+        .applyIfApproved(
+            /* acceptsFork= */ false,
+            current ->
+                current.getStoreValue().equals(flaggedValue)
+                    && rebuild.hasSamePreview(current)
+                    && current.isStoreRefusedByAllNodes())
         .thenRun(
             () -> {
               backoff.resetDelay();

@@ -5,6 +5,7 @@ import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.server.metadata.StoredClusterState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -60,7 +61,7 @@ final class HistoryMerger {
   private static Membership mergeMemberships(List<Membership> memberships) {
     Membership latest =
         memberships.stream()
-            .max(Comparator.comparingLong(HistoryMerger::getLatestMemberId))
+            .max(Comparator.comparingLong(StoredClusterState::getLatestMemberId))
             .orElseThrow();
     List<Member> members = new ArrayList<>(latest.members());
     Set<String> formerNodeIds = new LinkedHashSet<>();
@@ -89,10 +90,6 @@ final class HistoryMerger {
   }
 
   private static long sumLatestMemberIds(ClusterState state) {
-    return state.partitions().stream().mapToLong(HistoryMerger::getLatestMemberId).sum();
-  }
-
-  private static long getLatestMemberId(Membership membership) {
-    return membership.members().stream().mapToLong(Member::memberId).max().orElseThrow();
+    return state.partitions().stream().mapToLong(StoredClusterState::getLatestMemberId).sum();
   }
 }

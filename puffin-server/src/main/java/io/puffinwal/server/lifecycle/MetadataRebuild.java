@@ -1,5 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetNodeMetadata;
@@ -10,10 +12,11 @@ import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.server.metadata.ClusterOperationException;
-import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.RebuildPromise;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +46,9 @@ public final class MetadataRebuild {
   private final Set<String> queriedAddresses = new HashSet<>();
   private final SortedMap<String, RebuildPlanner.NodeCopy> copyByNodeId = new TreeMap<>();
   private final SortedMap<String, String> failureByAddress = new TreeMap<>();
+  private final List<RebuildPlanner.NodeCopy> allCopies = new ArrayList<>();
+  private final SortedMap<String, String> denialByAddress = new TreeMap<>();
+  private MetadataStore.VersionedValue announcementValue = MetadataStore.VersionedValue.ABSENT;
   private @Nullable UUID clusterId;
   private @Nullable RebuildPlan plan;
   private MetadataStore.VersionedValue storeValue = MetadataStore.VersionedValue.ABSENT;
@@ -85,6 +91,7 @@ public final class MetadataRebuild {
     return queryNodes(endpoints)
         .thenCompose(_ -> readKey(CopyAnnouncer.KEY))
         .thenCompose(this::queryAnnouncedNode)
+        .thenCompose(_ -> queryMovedNodes())
         .thenCompose(_ -> readKey(StoredClusterState.KEY))
         .thenApply(this::computePlan);
   }
@@ -94,21 +101,25 @@ public final class MetadataRebuild {
   }
 
   /**
-   * Repeats {@link #prepare} with {@link PrepareRebuild}, and fails if a rebuild is still needed
-   * but its preview differs. Must follow any wait for a confirmation: {@link #apply} cannot detect
-   * that the store was rebuilt and then erased or restored again, because its value is the same.
+   * Repeats {@link #prepare}, and fails if a rebuild is still needed but its preview differs.
+   * Follows any wait for a confirmation, so that no node promises a rebuild that is not needed.
    */
   public CompletableFuture<MetadataRebuild> refreshPlan() {
-    return refreshPlan(getPlan()::hasSamePreview);
+    return repeatQueries(new GetNodeMetadata(), this::hasSamePreview);
   }
 
-  private CompletableFuture<MetadataRebuild> refreshPlan(Predicate<RebuildPlan> isApproved) {
+  boolean hasSamePreview(MetadataRebuild other) {
+    return getPlan().hasSamePreview(other.getPlan());
+  }
+
+  private CompletableFuture<MetadataRebuild> repeatQueries(
+      Message newQuery, Predicate<MetadataRebuild> isApproved) {
     return new MetadataRebuild(
-            loop, network, metadataStore, endpoints, acceptsUnreachable, new PrepareRebuild())
+            loop, network, metadataStore, endpoints, acceptsUnreachable, newQuery)
         .collectCopies()
         .thenApply(
             current -> {
-              if (current.getPlan().isNeeded() && !isApproved.test(current.getPlan())) {
+              if (current.getPlan().isNeeded() && !isApproved.test(current)) {
                 throw new ClusterOperationException(
                     "Nothing was written, because the nodes' responses or ZooKeeper's content have changed since the preview: latestVersion=%d reachedNodes=%s. Run the command again."
                         .formatted(
@@ -137,41 +148,62 @@ public final class MetadataRebuild {
   }
 
   /**
-   * Writes the planned state, if it is needed and the metadata store has not changed since. Unless
-   * all nodes refuse the store, a node could still accept a state that the plan omits, so {@link
-   * #refreshPlan} precedes the write.
+   * Obtains the nodes' promises, and writes the state that follows from their answers, if it is
+   * needed and the metadata store has not changed since.
    *
    * @param acceptsFork false to throw unless {@link RebuildPlan#requireSingleCommitHistory} passes
    */
   public CompletableFuture<@Nullable Void> apply(boolean acceptsFork) {
+    // A plan that accepts no loss needs no approval, so more nodes may answer than before.
+    return applyIfApproved(
+        acceptsFork,
+        acceptsFork || acceptsUnreachable
+            ? this::hasSamePreview
+            : current -> current.getPlan().state().clusterId().equals(clusterId));
+  }
+
+  /** Like {@link #apply}; {@code isApproved} receives the answers that contain the promises. */
+  CompletableFuture<@Nullable Void> applyIfApproved(
+      boolean acceptsFork, Predicate<MetadataRebuild> isApproved) {
     if (!acceptsFork) {
       getPlan().requireSingleCommitHistory();
     }
+    if (!getPlan().isNeeded()) {
+      return CompletableFuture.<@Nullable Void>completedFuture(null);
+    }
+    // Concurrent rebuilds thus have different versions, and a node promises only one of them.
+    long version =
+        getPlan().state().version() + loop.getRandom().nextLong(RebuildPromise.MIN_VERSION_GAP);
+    return repeatQueries(new PrepareRebuild(version), isApproved)
+        .thenCompose(
+            current -> {
+              plan = current.plan;
+              if (!acceptsFork) {
+                getPlan().requireSingleCommitHistory();
+              }
+              return current.writeState();
+            });
+  }
+
+  private CompletableFuture<@Nullable Void> writeState() {
     CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
     if (!getPlan().isNeeded()) {
       completion.complete(null);
       return completion;
     }
-    if (!(query instanceof PrepareRebuild) && !isStoreRefusedByAllNodes()) {
-      // A plan that accepts no loss needs no approval, so more nodes may answer than before.
-      return refreshPlan(
-              acceptsFork || acceptsUnreachable
-                  ? getPlan()::hasSamePreview
-                  : current -> current.state().clusterId().equals(clusterId))
-          .thenCompose(
-              current -> {
-                plan = current.plan;
-                return current.apply(acceptsFork);
-              });
-    }
     StoredClusterState.createRebuilt(
-            getPlan().state(), getPlan().gaps(), loop.getRandom().nextLong(), storeValue.version())
+            getPlan().state(), getPlan().heads(), loop.getRandom().nextLong(), storeValue.version())
         .write(
             metadataStore,
             storeValue,
             result -> {
               switch (result) {
-                case SUCCESS -> completion.complete(null);
+                case SUCCESS ->
+                    metadataStore.compareAndSet(
+                        CopyAnnouncer.KEY,
+                        announcementValue,
+                        CopyAnnouncer.Announcement.NONE.encode(),
+                        _ -> completion.complete(null));
                 case CONFLICT ->
                     completion.completeExceptionally(
                         new ClusterOperationException(
@@ -197,24 +229,60 @@ public final class MetadataRebuild {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** An announcement is obsolete once a rebuild has superseded its version. */
+  /** An announcement that precedes a rebuild may be obsolete, so its node need not answer. */
   private CompletableFuture<?> queryAnnouncedNode(MetadataStore.VersionedValue value) {
+    announcementValue = value;
     CopyAnnouncer.Announcement announcement = CopyAnnouncer.Announcement.decode(value);
-    long rebuiltVersion =
-        copyByNodeId.values().stream()
-            .flatMap(copy -> Stream.ofNullable(copy.stored()))
-            .flatMap(stored -> stored.lineage().gaps().stream())
-            .mapToLong(Lineage.Gap::rebuiltVersion)
-            .max()
-            .orElse(0);
-    return queryNodes(
-        announcement == null || announcement.version() < rebuiltVersion
-            ? List.of()
-            : List.of(announcement.address()));
+    if (announcement == null) {
+      return CompletableFuture.allOf();
+    }
+    boolean isCurrent =
+        streamStates()
+            .allMatch(stored -> stored.lineage().getRebuiltVersion() <= announcement.version());
+    return isCurrent && !announcement.address().isEmpty()
+        ? queryNodes(List.of(announcement.address()))
+        : queryOptionalAddress(announcement.address());
+  }
+
+  /** Looks for each node that has not answered at the address that it has announced, if any. */
+  private CompletableFuture<?> queryMovedNodes() {
+    return CompletableFuture.allOf(
+        streamStates()
+            .flatMap(stored -> stored.state().nodes().keySet().stream())
+            .filter(nodeId -> !copyByNodeId.containsKey(nodeId))
+            .distinct()
+            .map(
+                nodeId ->
+                    readKey(CopyAnnouncer.getAddressKey(nodeId))
+                        .thenCompose(
+                            value -> queryOptionalAddress(new String(value.value(), UTF_8))))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Ignores {@code address} if it is empty, or no node of this cluster answers there. */
+  private CompletableFuture<?> queryOptionalAddress(String address) {
+    if (address.isEmpty() || !queriedAddresses.add(address)) {
+      return CompletableFuture.allOf();
+    }
+    return NodeMetadataQuery.queryNode(loop, network, address, query)
+        .thenCompose(
+            response ->
+                queryNodes(
+                    response instanceof NodeMetadata metadata
+                            && metadata.clusterId().equals(clusterId)
+                        ? recordResponse(address, response)
+                        : List.of()));
+  }
+
+  private Stream<StoredClusterState> streamStates() {
+    return allCopies.stream().flatMap(copy -> Stream.ofNullable(copy.stored()));
   }
 
   /** Returns the addresses of the nodes that {@code response} names. */
   private List<String> recordResponse(String address, Message response) {
+    if (response instanceof Failure failure && failure.code() == Failure.Code.PERMISSION_DENIED) {
+      denialByAddress.put(address, failure.description());
+    }
     if (!(response instanceof NodeMetadata metadata)) {
       failureByAddress.put(
           address,
@@ -230,11 +298,15 @@ public final class MetadataRebuild {
     }
     clusterId = metadata.clusterId();
     StoredClusterState stored = StoredClusterState.decodeCopy(metadata.storedState());
-    copyByNodeId.merge(
-        metadata.nodeId(),
+    var copy =
         new RebuildPlanner.NodeCopy(
-            metadata.status(), metadata.refusesStore(), metadata.incarnation(), stored),
-        RebuildPlanner.NodeCopy::selectLater);
+            metadata.status(),
+            metadata.refusesStore(),
+            metadata.incarnation(),
+            stored,
+            metadata.promisedVersion());
+    allCopies.add(copy);
+    copyByNodeId.merge(metadata.nodeId(), copy, RebuildPlanner.NodeCopy::selectLater);
     return stored == null
         ? List.of()
         : stored.state().nodes().values().stream().map(NodeInfo::address).toList();
@@ -269,6 +341,11 @@ public final class MetadataRebuild {
   }
 
   private MetadataRebuild computePlan(MetadataStore.VersionedValue value) {
+    if (allCopies.isEmpty() && !denialByAddress.isEmpty()) {
+      throw new ClusterOperationException(
+          "The nodes denied the request; nothing was changed: %s. Use a certificate with the admin right."
+              .formatted(denialByAddress));
+    }
     storeValue = value;
     StoredClusterState stored =
         value.version() == MetadataStore.ABSENT_VERSION ? null : StoredClusterState.decode(value);
@@ -277,9 +354,14 @@ public final class MetadataRebuild {
           "ZooKeeper holds cluster %s, but the nodes belong to cluster %s; nothing was changed. Check the connect string, or start ZooKeeper with empty data directories."
               .formatted(stored.state().clusterId(), clusterId));
     }
+    var planner = new RebuildPlanner(copyByNodeId, failureByAddress, stored);
+    allCopies.stream()
+        .filter(copy -> !copyByNodeId.containsValue(copy))
+        .forEach(planner::addDuplicate);
     plan =
-        new RebuildPlanner(copyByNodeId, failureByAddress, stored)
-            .createPlan(acceptsUnreachable, loop.getWallClockTime());
+        query instanceof PrepareRebuild request
+            ? planner.createPromisedPlan(acceptsUnreachable, request.version())
+            : planner.createPlan(acceptsUnreachable, loop.getWallClockTime());
     return this;
   }
 }

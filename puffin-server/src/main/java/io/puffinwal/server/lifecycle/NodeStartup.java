@@ -19,6 +19,7 @@ import io.puffinwal.server.metadata.MetadataRefusal;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.NodeSupersededException;
+import io.puffinwal.server.metadata.RebuildPromise;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.storage.DiskMark;
@@ -69,6 +70,7 @@ public final class NodeStartup {
   private final AutomaticRebuilder rebuilder;
   private final CopyAnnouncer announcer;
   private final HistoryKeeper keeper;
+  private final RebuildPromise promise;
   private @Nullable MetadataRefusal refusal;
   private @Nullable StartForwarder forwarder;
   private @Nullable MarkRecorder markRecorder;
@@ -109,9 +111,10 @@ public final class NodeStartup {
     this.onFatalError = onFatalError;
     this.onStarted = onStarted;
     nodeId = store.getNodeId();
-    diskState = StoredClusterState.decodeCopy(store.getNodeMetadata());
+    promise = new RebuildPromise(store.getNodeMetadata(), store::writeNodeMetadata);
+    diskState = StoredClusterState.decodeCopy(promise.getCopy());
     keeper = new HistoryKeeper(loop, store, keptCopies);
-    announcer = new CopyAnnouncer(metadataStore, advertisedAddress);
+    announcer = new CopyAnnouncer(metadataStore, nodeId, advertisedAddress);
     rebuilder = new AutomaticRebuilder(loop, network, metadataStore, nodeId, this::fail);
   }
 
@@ -150,7 +153,9 @@ public final class NodeStartup {
         (session, requestId, _) -> session.respond(requestId, createNodeMetadata()));
     dispatcher.register(
         MessageType.PREPARE_REBUILD,
-        (session, requestId, _) -> session.respond(requestId, promiseRebuild()));
+        PrepareRebuild.class,
+        (session, requestId, request) ->
+            promiseRebuild(request, response -> session.respond(requestId, response)));
     var poller = new PeerStatePoller(nodeId, Objects.requireNonNull(stateStore), peers);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, poller::pollNextPeer);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, this::handleRefusal);
@@ -161,9 +166,10 @@ public final class NodeStartup {
 
   private void handleRefusal() {
     MetadataRefusal currentRefusal = Objects.requireNonNull(stateStore).findRefusal().orElse(null);
-    if (isStopped || currentRefusal == null) {
+    if (isStopped || currentRefusal == null || currentRefusal.isForeign()) {
       return;
     }
+    announcer.announceAddress();
     if (currentRefusal.holdsLostState()) {
       announcer.announceCopy(stateStore.getState().version());
     }
@@ -180,13 +186,20 @@ public final class NodeStartup {
         : refusal.formatMessage();
   }
 
-  /** Answers a {@link PrepareRebuild}. */
-  public NodeMetadata promiseRebuild() {
+  /** Passes the response to {@code onDurable}, possibly during this call. */
+  public void promiseRebuild(PrepareRebuild request, Consumer<NodeMetadata> onDurable) {
     hasRebuildPromise = true;
+    StoredClusterState latest =
+        stateStore == null
+            ? StoredClusterState.decodeCopy(promise.getCopy())
+            : stateStore.getLatest();
+    promise.promiseVersion(
+        request.version(),
+        latest == null ? 0 : latest.state().version(),
+        () -> onDurable.accept(createNodeMetadata()));
     if (stateStore != null) {
-      stateStore.promiseRebuild();
+      stateStore.promiseRebuild(promise.getVersion());
     }
-    return createNodeMetadata();
   }
 
   /** Returns this node's copy of the cluster state. */
@@ -198,7 +211,8 @@ public final class NodeStartup {
           NodeMetadata.Status.SERVING,
           stateStore.findRefusal().isPresent(),
           store.getDurableMark().incarnation(),
-          stateStore.getLatest().encodeValue());
+          stateStore.getLatest().encodeValue(),
+          promise.getVersion());
     }
     return new NodeMetadata(
         store.getClusterId(),
@@ -208,7 +222,8 @@ public final class NodeStartup {
             : NodeMetadata.Status.STARTING,
         refusal != null,
         store.getDurableMark().incarnation(),
-        store.getNodeMetadata());
+        promise.getCopy(),
+        promise.getVersion());
   }
 
   private boolean isDiskEmpty() {
@@ -383,7 +398,7 @@ public final class NodeStartup {
             ? MetadataRefusal.flagRollback(
                 loop.getRandom(), metadataStore, value, stored, diskIncarnation, false)
             : MetadataRefusal.verifyState(
-                loop.getRandom(), metadataStore, value, stored, diskState);
+                loop.getRandom(), metadataStore, value, stored, diskState, promise.getVersion());
     if (newRefusal != null) {
       waitForRebuild(newRefusal);
       rebuilder.requestRebuild(diskState == null ? state : diskState.state());
@@ -411,6 +426,7 @@ public final class NodeStartup {
       LOGGER.error("Node {} waits before it serves. {}", nodeId, newRefusal.formatMessage());
     }
     refusal = newRefusal;
+    announcer.announceAddress();
     if (diskState != null && newRefusal.holdsLostState()) {
       announcer.announceCopy(diskState.state().version());
     }
@@ -454,7 +470,7 @@ public final class NodeStartup {
         new MarkRecorder(store, metadataStore, claim, markKeyVersion, this::handleMarkFailure);
     closeForwarder();
     backoff.resetDelay();
-    store.writeNodeMetadata(
+    promise.writeState(
         stored.encodeValue(),
         () -> {
           if (!isStopped) {
@@ -478,9 +494,9 @@ public final class NodeStartup {
           markTimer = loop.schedulePeriodically(MARK_INTERVAL, recorder::recordMarkIfIdle);
           stateStore =
               BatchingClusterStateStore.start(
-                  loop, metadataStore, nodeId, stored, store::writeNodeMetadata, this::fail);
+                  loop, metadataStore, nodeId, stored, promise, this::fail);
           if (hasRebuildPromise) {
-            stateStore.promiseRebuild();
+            stateStore.promiseRebuild(promise.getVersion());
           }
           LOGGER.info(
               "Node {} serves: incarnation={} version={} featureLevel={}",

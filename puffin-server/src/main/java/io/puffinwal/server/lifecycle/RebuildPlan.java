@@ -2,7 +2,7 @@ package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.server.metadata.ClusterOperationException;
-import io.puffinwal.server.metadata.Lineage;
+import io.puffinwal.server.metadata.StoredClusterState;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -12,7 +12,8 @@ import java.util.SortedMap;
  *
  * @param isNeeded false if every node that answered accepts the metadata store as it is
  * @param isForked true if the copies belong to several histories, so that all nodes must rejoin
- * @param hasDivergentJoin true if one history has a join that another lacks
+ * @param hasDivergentJoin true if one history has a join that another lacks, and no rebuild has
+ *     ended the latter
  * @param nodeIdsByRivalHistory the holders of each history if several have joins of their own, so
  *     that each may have committed records that the others lack; otherwise empty
  * @param storeVersion the version of the metadata store's state; empty if it holds none
@@ -20,7 +21,7 @@ import java.util.SortedMap;
  * @param failureByNodeId why each unreachable node did not supply a copy
  * @param unknownAddresses the queried addresses that did not answer, and that no copy names
  * @param state the content of the metadata store after the rebuild
- * @param gaps the gaps of the lineage of {@code state}
+ * @param heads the last state of each history that {@code state} merges
  */
 public record RebuildPlan(
     boolean isNeeded,
@@ -33,7 +34,7 @@ public record RebuildPlan(
     SortedMap<String, String> failureByNodeId,
     List<String> unknownAddresses,
     ClusterState state,
-    List<Lineage.Gap> gaps) {
+    List<StoredClusterState> heads) {
 
   /** Throws {@link ClusterOperationException} if the rebuild can withdraw acknowledged records. */
   public void requireSingleCommitHistory() {
@@ -49,6 +50,7 @@ public record RebuildPlan(
   boolean hasSamePreview(RebuildPlan other) {
     return state.clusterId().equals(other.state.clusterId())
         && isForked == other.isForked
+        && hasDivergentJoin == other.hasDivergentJoin
         && nodeIdsByRivalHistory.equals(other.nodeIdsByRivalHistory)
         && storeVersion.equals(other.storeVersion)
         && latestVersion == other.latestVersion

@@ -8,6 +8,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeMetadata.Status;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.Lineage;
+import io.puffinwal.server.metadata.RebuildPromise;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,23 +17,28 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a {@link RebuildPlan} from the nodes' copies of the cluster state, without I/O. */
 final class RebuildPlanner {
   /**
-   * Added to the version and to all generations. It exceeds what an unreachable node or a client
-   * can have seen beyond the reached nodes, so no version, generation or member id is reused.
+   * The version of a rebuilt state determines its other counters, so one promise orders them all.
+   * Each generation is the version divided by this.
    */
-  private static final long MIN_COUNTER_GAP = 1 << 20;
+  private static final int VERSIONS_PER_GENERATION = 8;
 
-  /** A response holds 48 bits of a generation, which then last for over 1,000 rebuilds. */
-  private static final long MAX_GENERATION_GAP = 1L << 38;
+  /** Limits the effect of a wrong clock on the counters, which then last for over 500 rebuilds. */
+  private static final long MAX_CLOCK_TERM = 1L << 41;
 
   /** The answer of one node. */
   record NodeCopy(
-      Status status, boolean refusesStore, long incarnation, @Nullable StoredClusterState stored) {
+      Status status,
+      boolean refusesStore,
+      long incarnation,
+      @Nullable StoredClusterState stored,
+      long promisedVersion) {
     /** Chooses between two answers for one node id, from two addresses or from a clone. */
     NodeCopy selectLater(NodeCopy other) {
       return other.getVersion() > getVersion() ? other : this;
@@ -40,7 +46,8 @@ final class RebuildPlanner {
 
     boolean isIncludedIn(StoredClusterState storeState, String nodeId) {
       return (stored == null || storeState.includesState(stored))
-          && storeState.includesIncarnation(nodeId, incarnation, stored);
+          && storeState.includesIncarnation(nodeId, incarnation, stored)
+          && storeState.lineage().getRebuiltVersion() >= promisedVersion;
     }
 
     private long getVersion() {
@@ -55,6 +62,8 @@ final class RebuildPlanner {
   /** The states that no other state includes: one per history. */
   private final List<StoredClusterState> heads = new ArrayList<>();
 
+  private final List<NodeCopy> duplicateCopies = new ArrayList<>();
+
   RebuildPlanner(
       SortedMap<String, NodeCopy> copyByNodeId,
       Map<String, String> failureByAddress,
@@ -64,12 +73,52 @@ final class RebuildPlanner {
     this.storeState = storeState;
   }
 
-  /** Throws {@link ClusterOperationException} if the copies do not prove the latest state. */
+  /** Adds the answer of a further process with the id of a node, whose history is merged too. */
+  void addDuplicate(NodeCopy copy) {
+    duplicateCopies.add(copy);
+  }
+
+  /**
+   * Returns a plan whose version exceeds every promise. Release 0.3.0 and a lost disk keep none, so
+   * the clock also raises it above an earlier rebuild from the same state. Throws {@link
+   * ClusterOperationException} if the copies do not prove the latest state.
+   */
   RebuildPlan createPlan(boolean acceptsUnreachable, Instant now) {
-    copyByNodeId.values().forEach(copy -> addHead(copy.stored));
+    long clockTerm = Math.clamp(now.toEpochMilli(), 0, MAX_CLOCK_TERM);
+    long promisedVersion = streamCopies().mapToLong(NodeCopy::promisedVersion).max().orElse(0);
+    return createPlan(
+        acceptsUnreachable,
+        usedVersion ->
+            Math.max(usedVersion + clockTerm, promisedVersion)
+                + 2 * RebuildPromise.MIN_VERSION_GAP);
+  }
+
+  /** Like {@link #createPlan}, for the answers to a {@code PrepareRebuild} of {@code version}. */
+  RebuildPlan createPromisedPlan(boolean acceptsUnreachable, long version) {
+    return createPlan(
+        acceptsUnreachable,
+        usedVersion -> {
+          if (version < usedVersion + RebuildPromise.MIN_VERSION_GAP
+              || streamCopies()
+                  .anyMatch(copy -> copy.promisedVersion != 0 && copy.promisedVersion != version)) {
+            throw new ClusterOperationException(
+                "Nothing was written, because a node has answered a later rebuild than that of version=%d. Run the command again."
+                    .formatted(version));
+          }
+          return version;
+        });
+  }
+
+  private Stream<NodeCopy> streamCopies() {
+    return Stream.concat(copyByNodeId.values().stream(), duplicateCopies.stream());
+  }
+
+  /** {@code selectVersion} maps the result of {@link #computeUsedVersion} to the new version. */
+  private RebuildPlan createPlan(boolean acceptsUnreachable, LongUnaryOperator selectVersion) {
+    streamCopies().forEach(copy -> addHead(copy.stored));
     if (heads.isEmpty()) {
       throw new ClusterOperationException(
-          "No node supplied a cluster state: nodesWithoutState=%s failures=%s. Start the nodes, which then wait for the rebuild, and check the endpoints."
+          "No node supplied a cluster state: nodesWithoutState=%s failures=%s. Start the nodes, which then wait for the rebuild, and check the endpoints. If no node has ever served, run 'puffin cluster init' and format the nodes again."
               .formatted(copyByNodeId.keySet(), failureByAddress));
     }
     boolean isNeeded = storeState == null || !isAcceptedByAllNodes(storeState);
@@ -89,35 +138,48 @@ final class RebuildPlanner {
         && !latest.nodes().keySet().stream().allMatch(this::isReached)) {
       copyByNodeId.forEach(this::requireRefusal);
     }
-    // An incarnation is a version that its node has used, even if no copy holds it any longer.
-    long maxVersion =
-        copyByNodeId.values().stream()
-            .mapToLong(NodeCopy::incarnation)
-            .reduce(latest.version(), Math::max);
-    ClusterState rebuilt = createState(latest, maxVersion, computeCounterGap(now));
     return new RebuildPlan(
         isNeeded,
         isForked(),
-        heads.stream().map(head -> head.lineage().lastJoin()).distinct().count() > 1,
+        hasDivergentJoin(),
         hasRivalHistories() ? heads.stream().map(this::listHolders).toList() : List.of(),
         storeState == null ? OptionalLong.empty() : OptionalLong.of(storeState.state().version()),
         latest.version(),
         latest.nodes().keySet().stream().filter(this::isReached).toList(),
         describeFailures(latest, List.copyOf(latest.nodes().keySet())),
         List.copyOf(failureByUnknownAddress.keySet()),
-        isNeeded ? rebuilt : latest,
-        listGaps(maxVersion, rebuilt.version()));
+        isNeeded
+            ? createState(latest, selectVersion.applyAsLong(computeUsedVersion(latest)))
+            : latest,
+        List.copyOf(heads));
   }
 
-  /**
-   * An unreachable node's state is either a few versions above {@code maxVersion}, or belongs to
-   * another rebuild. Clocks cannot order two rebuilds, so the new gap makes the latter a fork.
-   */
-  private List<Lineage.Gap> listGaps(long maxVersion, long rebuiltVersion) {
-    List<Lineage.Gap> gaps = new ArrayList<>(heads.getFirst().lineage().gaps());
-    heads.forEach(head -> gaps.retainAll(head.lineage().gaps()));
-    gaps.add(new Lineage.Gap(maxVersion + MIN_COUNTER_GAP / 2, rebuiltVersion));
-    return gaps;
+  /** Returns the least version whose rebuilt state would lower no counter. */
+  private long computeUsedVersion(ClusterState latest) {
+    long generation =
+        latest.partitions().stream().mapToLong(Membership::generation).max().orElseThrow();
+    // An incarnation is a version that its node has used, even if no copy holds it any longer.
+    long version =
+        streamCopies().mapToLong(NodeCopy::incarnation).reduce(latest.version(), Math::max);
+    return Math.max(
+        Math.max(version, latest.tombstoneGeneration()), generation * VERSIONS_PER_GENERATION);
+  }
+
+  /** The promises to a rebuild have ended the histories that precede it and whose joins it has. */
+  private boolean hasDivergentJoin() {
+    return heads.stream()
+            .filter(
+                head ->
+                    heads.stream()
+                        .map(StoredClusterState::lineage)
+                        .noneMatch(
+                            other ->
+                                other.getRebuiltVersion() > head.state().version()
+                                    && other.includesJoins(head.lineage())))
+            .map(head -> head.lineage().lastJoin())
+            .distinct()
+            .count()
+        > 1;
   }
 
   private boolean isAcceptedByAllNodes(StoredClusterState stored) {
@@ -162,10 +224,7 @@ final class RebuildPlanner {
 
   /** A history without a join of its own commits only on voters that the other one has read. */
   private boolean hasRivalHistories() {
-    return heads.stream()
-        .noneMatch(
-            head ->
-                heads.stream().allMatch(other -> head.lineage().includesJoins(other.lineage())));
+    return Lineage.findLastJoin(heads.stream().map(StoredClusterState::lineage).toList()).isEmpty();
   }
 
   /** Returns the nodes whose state is in no history but that of {@code head}. */
@@ -266,16 +325,12 @@ final class RebuildPlanner {
         || sources.coversAllQuorums(this::isReached);
   }
 
-  /**
-   * An earlier rebuild from the same state may be known only to unreachable nodes and to clients.
-   * The gap grows faster than versions do, so that this rebuild also exceeds that one.
-   */
-  private static long computeCounterGap(Instant now) {
-    return MIN_COUNTER_GAP + Math.max(0, now.toEpochMilli());
-  }
-
-  private ClusterState createState(ClusterState latest, long maxVersion, long counterGap) {
-    long version = maxVersion + counterGap;
+  private ClusterState createState(ClusterState latest, long version) {
+    if (version > RebuildPromise.MAX_VERSION) {
+      throw new ClusterOperationException(
+          "Earlier rebuilds have exhausted the generations; nothing was changed: version=%d maxVersion=%d. Export the logs, and import them into a new cluster."
+              .formatted(version, RebuildPromise.MAX_VERSION));
+    }
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(latest.nodes());
     // No process has the new incarnation, so one that is still running stops.
     nodes.replaceAll(
@@ -293,11 +348,11 @@ final class RebuildPlanner {
                     : mergeMinDiskIncarnations(nodeId, version)));
     return latest
         .withVersion(version)
-        .withTombstoneGeneration(latest.tombstoneGeneration() + counterGap)
+        .withTombstoneGeneration(version)
         .withNodes(nodes)
         .withPartitions(
             latest.partitions().stream()
-                .map(membership -> createMembership(membership, counterGap))
+                .map(membership -> createMembership(membership, version / VERSIONS_PER_GENERATION))
                 .toList());
   }
 
@@ -318,7 +373,7 @@ final class RebuildPlanner {
    * A zone whose member or target may have used an unknown state could have been in any quorum, and
    * its last voter may be stale. It rejoins like a restarted disk.
    */
-  private Membership createMembership(Membership latest, long counterGap) {
+  private Membership createMembership(Membership latest, long generation) {
     Membership membership = latest.includeLastVoters();
     for (CommitSet.Entry entry : membership.commitSet().entries()) {
       Member member = latest.members().get(entry.zoneIndex());
@@ -327,7 +382,6 @@ final class RebuildPlanner {
         membership = membership.restartNode(entry.zoneIndex(), entry.nodeId(), false);
       }
     }
-    return membership.withGeneration(
-        latest.generation() + MIN_COUNTER_GAP + counterGap % MAX_GENERATION_GAP);
+    return membership.withGeneration(generation);
   }
 }

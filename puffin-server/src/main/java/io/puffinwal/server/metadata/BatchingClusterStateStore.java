@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  *       value is treated as unreachable, and the node stops if the history has forked.
  *   <li>A rebuild omits a state that the store has lost and that no node has reported. So the late
  *       acknowledgements and notifications of a refused store are ignored, and after {@link
- *       #promiseRebuild} only a read that starts later can yield a later state.
+ *       #promiseRebuild} only a read that starts later, or a rebuild, can yield a later state. None
+ *       may precede the promised version.
  *   <li>A change completes only after it has run on a state that was current at some time after its
  *       submission, so "nothing to do" is never concluded from a stale cache.
  *   <li>A change completes only when no write that includes it can still be applied. After an
@@ -65,6 +66,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   /** The value of {@link #promiseCount} when the last accepted read started. */
   private long endedPromiseCount;
 
+  private long promisedVersion;
   private long writerId;
   private @Nullable MetadataRefusal refusal;
   private @Nullable StoredStateDelta watchedDelta;
@@ -120,8 +122,13 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     return publisher.getLatest();
   }
 
-  /** Lets a rebuild of the metadata store rely on the present {@link #getLatest}. */
-  public void promiseRebuild() {
+  /**
+   * Lets a rebuild of the metadata store rely on the present {@link #getLatest}.
+   *
+   * @param version see {@link RebuildPromise#getVersion}; 0 for a rebuild of release 0.3.0
+   */
+  public void promiseRebuild(long version) {
+    promisedVersion = Math.max(promisedVersion, version);
     promiseCount++;
     watchedDelta = null;
   }
@@ -344,15 +351,18 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
           new MetadataRefusal(
               "The metadata store holds another cluster: clusterId=" + stored.state().clusterId(),
               false,
-              false));
+              false,
+              true));
       return false;
     }
     // A rebuild that arrived during the read may have merged a fork of `known` and `stored`.
-    if (getLatest().lineage().horizonVersion() >= known.state().version()
+    if (getLatest().lineage().getSupersededVersion() >= known.state().version()
         && !known.includesState(getLatest())) {
       return false;
     }
-    setRefusal(MetadataRefusal.verifyState(loop.getRandom(), metadataStore, value, stored, known));
+    setRefusal(
+        MetadataRefusal.verifyState(
+            loop.getRandom(), metadataStore, value, stored, known, promisedVersion));
     if (refusal != null) {
       return false;
     }
@@ -395,7 +405,13 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
 
   /** Makes {@code stored} the latest state, if it includes the present one. */
   private void acceptState(StoredClusterState stored) {
-    if (isStopped || endedPromiseCount < promiseCount || !stored.includesState(getLatest())) {
+    long rebuiltVersion = stored.lineage().getRebuiltVersion();
+    if (isStopped || rebuiltVersion < promisedVersion || !stored.includesState(getLatest())) {
+      return;
+    }
+    if (rebuiltVersion > getLatest().state().version()) {
+      endedPromiseCount = promiseCount;
+    } else if (endedPromiseCount < promiseCount) {
       return;
     }
     NodeInfo node = stored.state().nodes().get(nodeId);
@@ -408,7 +424,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     } else if (node.incarnation() == incarnation) {
       publisher.submitState(stored);
     } else if (node.incarnation() < incarnation
-        || node.incarnation() == stored.lineage().horizonVersion()) {
+        || stored.lineage().isAssignedByRebuild(node.incarnation())) {
       stopNode(
           new NodeRestartException(
               "The metadata was rebuilt, so the node must rejoin its partitions"));
@@ -424,8 +440,8 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       LOGGER.error("Node {} keeps its last membership. {}", nodeId, newRefusal.formatMessage());
     } else if (newRefusal == null && refusal != null) {
       LOGGER.info("Node {} accepts the metadata store again", nodeId);
-      // A rebuild relies on a reported refusal, and this read may have started before that report.
-      promiseRebuild();
+      // A rebuild of release 0.3.0 relies on a reported refusal, which this read may precede.
+      promiseRebuild(0);
       readBackoff.resetDelay();
     }
     refusal = newRefusal;

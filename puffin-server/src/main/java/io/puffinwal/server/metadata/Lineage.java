@@ -3,7 +3,11 @@ package io.puffinwal.server.metadata;
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.Wire;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * The version vector of a cluster state. Versions alone cannot order two states, because a restored
@@ -14,8 +18,8 @@ import java.util.List;
  *
  * @param horizonVersion the writers of versions up to this one may no longer be listed
  * @param writes the last write of each recent writer, in version order
- * @param lastJoin the last write that completed a join or a rebuild
- * @param gaps the versions that rebuilds have skipped. Only the history of another rebuild uses
+ * @param lastJoin the last write that completed a join, or merged histories that each had their own
+ * @param gaps the versions that rebuilds have skipped. Only histories that they did not merge use
  *     them
  */
 public record Lineage(long horizonVersion, List<Write> writes, Write lastJoin, List<Gap> gaps) {
@@ -65,13 +69,58 @@ public record Lineage(long horizonVersion, List<Write> writes, Write lastJoin, L
     Wire.writeList(out, gaps, Gap::encode);
   }
 
+  /**
+   * Returns the lineage of a rebuild, which descends from {@code heads} and from no other state.
+   * The caller adds the rebuild's own write.
+   */
+  static Lineage mergeHeads(List<StoredClusterState> heads, Write rebuild) {
+    List<Lineage> lineages = heads.stream().map(StoredClusterState::lineage).toList();
+    long horizonVersion = lineages.stream().mapToLong(Lineage::horizonVersion).max().orElseThrow();
+    List<Write> writes = new ArrayList<>();
+    lineages.forEach(lineage -> writes.addAll(lineage.writes));
+    writes.sort(Comparator.comparingLong(Write::version).reversed());
+    Set<Long> writerIds = new HashSet<>();
+    writes.removeIf(write -> write.version <= horizonVersion || !writerIds.add(write.writerId));
+    List<Gap> gaps = List.of(new Gap(0, rebuild.version));
+    for (StoredClusterState head : heads) {
+      List<Gap> unusedRanges = new ArrayList<>(head.lineage().gaps);
+      unusedRanges.add(new Gap(head.state().version() + 1, rebuild.version));
+      gaps = intersectGaps(gaps, unusedRanges);
+    }
+    return new Lineage(
+        horizonVersion, writes.reversed(), findLastJoin(lineages).orElse(rebuild), gaps);
+  }
+
+  /** Returns the last join of a history that includes the joins of all, if one does. */
+  public static Optional<Write> findLastJoin(List<Lineage> lineages) {
+    return lineages.stream()
+        .filter(lineage -> lineages.stream().allMatch(lineage::includesJoins))
+        .map(Lineage::lastJoin)
+        .findFirst();
+  }
+
+  private static List<Gap> intersectGaps(List<Gap> gaps, List<Gap> otherGaps) {
+    List<Gap> intersection = new ArrayList<>();
+    for (Gap gap : gaps) {
+      for (Gap other : otherGaps) {
+        intersection.add(
+            new Gap(
+                Math.max(gap.startVersion, other.startVersion),
+                Math.min(gap.rebuiltVersion, other.rebuiltVersion)));
+      }
+    }
+    intersection.removeIf(gap -> gap.startVersion >= gap.rebuiltVersion);
+    return intersection;
+  }
+
   /** Returns the lineage after {@code write}, without the writers beyond {@code maxWriterCount}. */
   Lineage addWrite(Write write, boolean isJoin, int maxWriterCount) {
     List<Write> newWrites = new ArrayList<>(writes);
     newWrites.removeIf(earlier -> earlier.writerId == write.writerId);
     newWrites.add(write);
     long newHorizonVersion = horizonVersion;
-    while (newWrites.size() > maxWriterCount) {
+    // Merged histories can each have a write at the horizon's version.
+    while (newWrites.size() > maxWriterCount || newWrites.getFirst().version <= newHorizonVersion) {
       newHorizonVersion = newWrites.removeFirst().version;
     }
     return new Lineage(newHorizonVersion, newWrites, isJoin ? write : lastJoin, gaps);
@@ -104,12 +153,32 @@ public record Lineage(long horizonVersion, List<Write> writes, Write lastJoin, L
   /** Returns true if this history is known to include every join of {@code other}. */
   public boolean includesJoins(Lineage other) {
     Write join = other.lastJoin;
-    return join.version == 0 || join.equals(lastJoin) || provesDescentFrom(join);
+    return join.version == 0
+        || join.equals(lastJoin)
+        || (join.version > horizonVersion && includesWrite(join));
   }
 
-  /** Unlike {@link #includesWrite}, this does not assume descent below the horizon. */
+  /**
+   * Unlike {@link #includesWrite}, this does not assume descent below the horizon, and returns
+   * false if a rebuild has followed {@code write}.
+   */
   public boolean provesDescentFrom(Write write) {
-    return write.version > horizonVersion && includesWrite(write);
+    return write.version > getSupersededVersion() && includesWrite(write);
+  }
+
+  /** Returns the version of the last rebuild of this history, or 0. */
+  public long getRebuiltVersion() {
+    return gaps.stream().mapToLong(Gap::rebuiltVersion).max().orElse(0);
+  }
+
+  /** Returns the greatest version that is not above the horizon, or precedes the last rebuild. */
+  long getSupersededVersion() {
+    return Math.max(horizonVersion, getRebuiltVersion() - 1);
+  }
+
+  /** Returns true if a rebuild has assigned {@code incarnation}, which no process has. */
+  boolean isAssignedByRebuild(long incarnation) {
+    return gaps.stream().anyMatch(gap -> gap.rebuiltVersion - 1 == incarnation);
   }
 
   /** Returns the write that created the state. */

@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isForked true if two histories exist, in which one generation may name different members
  * @param holdsLostState true if this node holds a state that the store has lost
+ * @param isForeign true if the store holds another cluster, so that the node must write nothing to
+ *     it
  */
-public record MetadataRefusal(String cause, boolean isForked, boolean holdsLostState) {
+public record MetadataRefusal(
+    String cause, boolean isForked, boolean holdsLostState, boolean isForeign) {
   /** The command that ends a refusal. */
   public static final String REBUILD_COMMAND = "puffin cluster rebuild-metadata";
 
@@ -22,7 +25,7 @@ public record MetadataRefusal(String cause, boolean isForked, boolean holdsLostS
 
   /** Creates a refusal that follows from this node's own state. */
   MetadataRefusal(String cause, boolean isForked) {
-    this(cause, isForked, true);
+    this(cause, isForked, true, false);
   }
 
   /**
@@ -31,21 +34,26 @@ public record MetadataRefusal(String cause, boolean isForked, boolean holdsLostS
    *
    * @param value the result of a read that started after {@code known} was accepted
    * @param stored the decoded {@code value}
+   * @param promisedVersion see {@link RebuildPromise#getVersion}
    */
   public static @Nullable MetadataRefusal verifyState(
       RandomGenerator random,
       MetadataStore metadataStore,
       MetadataStore.VersionedValue value,
       StoredClusterState stored,
-      @Nullable StoredClusterState known) {
+      @Nullable StoredClusterState known,
+      long promisedVersion) {
     if (known != null && !stored.includesState(known)) {
       boolean isAncestor = known.includesState(stored);
       MetadataRefusal refusal =
           flagRollback(random, metadataStore, value, stored, known.state().version(), !isAncestor);
       // A backup can carry the flag of a fork that a rebuild has since superseded.
-      return isAncestor && stored.state().version() <= known.lineage().horizonVersion()
+      return isAncestor && stored.state().version() <= known.lineage().getSupersededVersion()
           ? new MetadataRefusal(refusal.cause, false)
           : refusal;
+    }
+    if (stored.lineage().getRebuiltVersion() < promisedVersion) {
+      return flagRollback(random, metadataStore, value, stored, promisedVersion, false);
     }
     return stored.rollback() == Rollback.NONE
         ? null
@@ -53,6 +61,7 @@ public record MetadataRefusal(String cause, boolean isForked, boolean holdsLostS
             "The metadata store is older than the data directory of another node: storeVersion="
                 + stored.state().version(),
             stored.rollback() == Rollback.FORKED,
+            false,
             false);
   }
 

@@ -4,6 +4,8 @@ import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A cluster state as the {@link MetadataStore} and the nodes' disks hold it. Immutable.
  *
  * <p>Layout: {@code state [ages [lineage rollback [flagId]]]}. Without ages, everything counts as
- * just changed.
+ * just changed. In a node's copy, {@code flagId} is the version of its {@link RebuildPromise}.
  *
  * @param keyVersion the version of {@link #KEY}; {@link MetadataStore#ABSENT_VERSION} for a node's
  *     copy
@@ -73,14 +75,19 @@ public record StoredClusterState(
   }
 
   /**
-   * Returns a state that supersedes every earlier version of every history, except in {@code gaps}.
+   * Returns a state that descends from each of {@code heads}, and skips the versions after them.
    */
   public static StoredClusterState createRebuilt(
-      ClusterState state, List<Lineage.Gap> gaps, long writerId, int replacedKeyVersion) {
+      ClusterState state, List<StoredClusterState> heads, long writerId, int replacedKeyVersion) {
     var write = new Lineage.Write(writerId, state.version());
-    var lineage = new Lineage(state.version() - 1, List.of(write), write, gaps);
+    Lineage lineage =
+        Lineage.mergeHeads(heads, write).addWrite(write, false, computeMaxWriterCount(state));
     return new StoredClusterState(
         state, new ChangeAges(state), lineage, Rollback.NONE, replacedKeyVersion + 1);
+  }
+
+  private static int computeMaxWriterCount(ClusterState state) {
+    return MIN_WRITER_COUNT + WRITER_COUNT_PER_NODE * state.nodes().size();
   }
 
   /** Returns the successor for a single write, whose writer id is a hash of its content. */
@@ -103,7 +110,7 @@ public record StoredClusterState(
         lineage.addWrite(
             new Lineage.Write(writerId, next.version()),
             hasNewMember(next),
-            MIN_WRITER_COUNT + WRITER_COUNT_PER_NODE * next.nodes().size()),
+            computeMaxWriterCount(next)),
         Rollback.NONE,
         keyVersion + 1);
   }
@@ -133,14 +140,24 @@ public record StoredClusterState(
     metadataStore.compareAndSet(
         KEY,
         expected,
-        Wire.encode(out -> out.writeBytes(flagged.encodeValue()).writeLong(flagId)),
+        encodeWithFlag(newRollback, flagId),
         Map.of(StoredStateDelta.KEY, StoredStateDelta.encodeValue(flagged)),
         _ -> {});
   }
 
+  /** Returns the value of this state with another flag. {@link Rollback#NONE} has no id. */
+  byte[] encodeWithFlag(Rollback newRollback, long flagId) {
+    byte[] value =
+        new StoredClusterState(state, ages, lineage, newRollback, keyVersion).encodeValue();
+    return newRollback == Rollback.NONE
+        ? value
+        : Wire.encode(out -> out.writeBytes(value).writeLong(flagId));
+  }
+
   /**
    * Returns true if this state is {@code other} or descends from it. Below the lineage's horizon,
-   * it suffices that no partition's generation has decreased.
+   * it suffices that no partition's generation or latest member id has decreased. A rebuild raises
+   * only the former.
    */
   public boolean includesState(StoredClusterState other) {
     if (!state.clusterId().equals(other.state.clusterId())
@@ -152,8 +169,18 @@ public record StoredClusterState(
         || IntStream.range(0, state.partitions().size())
             .allMatch(
                 partition ->
-                    state.getMembership(partition).generation()
-                        >= other.state.getMembership(partition).generation());
+                    isAtLeast(
+                        state.getMembership(partition), other.state.getMembership(partition)));
+  }
+
+  private static boolean isAtLeast(Membership membership, Membership other) {
+    return membership.generation() >= other.generation()
+        && getLatestMemberId(membership) >= getLatestMemberId(other);
+  }
+
+  /** Returns the generation that the partition's last join created, or 0. */
+  public static long getLatestMemberId(Membership membership) {
+    return membership.members().stream().mapToLong(Member::memberId).max().orElseThrow();
   }
 
   /**
@@ -167,7 +194,7 @@ public record StoredClusterState(
     boolean hasCurrentCopy = copy != null && copy.state.version() >= incarnation;
     // A node that was removed and registered again has incarnation 0 in a later state.
     long maxIncarnation = node == null || hasCurrentCopy ? state.version() : node.incarnation();
-    return incarnation <= Math.max(maxIncarnation, lineage.horizonVersion());
+    return incarnation <= Math.max(maxIncarnation, lineage.getSupersededVersion());
   }
 
   /** Returns true if a node that has accepted {@code known} may use this state. */

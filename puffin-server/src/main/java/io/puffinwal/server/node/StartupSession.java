@@ -82,16 +82,17 @@ final class StartupSession implements ConnectionListener {
         .getRights(connection.getPrincipal())
         .isAllowed(message.getType().getRequiredRight(), null)) {
       // The requester closes the connection, so that a large response is not cut off.
-      connection.send(
-          requestId,
-          message instanceof PrepareRebuild
-              ? startup.promiseRebuild()
-              : startup.createNodeMetadata());
+      if (message instanceof PrepareRebuild request) {
+        startup.promiseRebuild(request, response -> connection.send(requestId, response));
+      } else {
+        connection.send(requestId, startup.createNodeMetadata());
+      }
     } else {
       refuseConnection(
           new Failure(
               Failure.Code.PERMISSION_DENIED,
-              "Permission denied: no access rule names principal=" + connection.getPrincipal()));
+              "Permission denied: principal=%s requiredRight=%s"
+                  .formatted(connection.getPrincipal(), message.getType().getRequiredRight())));
     }
   }
 

@@ -24,14 +24,14 @@ class RebuildPlannerTest {
     StoredClusterState restored = StoredClusterState.createFirst(state);
     StoredClusterState lost = restored.createSuccessor(state.withTombstoneGeneration(1), 1);
     SortedMap<String, NodeCopy> copies = new TreeMap<>();
-    copies.put("a1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, lost));
-    copies.put("b1", new NodeCopy(Status.SERVING, /* refusesStore= */ false, 0, restored));
+    copies.put("a1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, lost, 0));
+    copies.put("b1", new NodeCopy(Status.SERVING, /* refusesStore= */ false, 0, restored, 0));
 
     assertThatThrownBy(
             () -> new RebuildPlanner(copies, Map.of(), restored).createPlan(false, Instant.EPOCH))
         .hasMessageContaining("Node b1 has not detected");
 
-    copies.put("b1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, restored));
+    copies.put("b1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, restored, 0));
     assertThatThrownBy(
             () -> new RebuildPlanner(copies, Map.of(), restored).createPlan(false, Instant.EPOCH))
         .hasMessageContaining("Node b1 has not detected");
@@ -63,7 +63,8 @@ class RebuildPlannerTest {
               Status.SERVING,
               /* refusesStore= */ false,
               state.getNode(nodeId).incarnation(),
-              nodeId.equals("a1") ? lost : restored));
+              nodeId.equals("a1") ? lost : restored,
+              0));
     }
     var planner = new RebuildPlanner(copies, Map.of(), restored);
 

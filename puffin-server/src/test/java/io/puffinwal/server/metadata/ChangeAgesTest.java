@@ -146,7 +146,8 @@ class ChangeAgesTest {
                     next.lineage(),
                     StoredClusterState.Rollback.OUTDATED,
                     next.keyVersion() + 1),
-                StoredClusterState.createRebuilt(next.state(), List.of(), 1, stored.keyVersion()),
+                StoredClusterState.createRebuilt(
+                    next.state().withVersion(1000), List.of(next), 1, stored.keyVersion()),
                 stored.createSuccessor(
                     ClusterStates.createRegistration("a9").addTo(stored.state()), 1)))
         .allSatisfy(value -> assertThat(createStoredDelta(value).applyTo(stored)).isNull());

@@ -6,6 +6,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.server.fixture.ClusterStates;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,38 @@ class StoredClusterStateTest {
     assertThat(descendant.lineage().writes()).hasSizeLessThan(writerIds.length);
     assertThat(descendant.includesState(original)).isTrue();
     assertThat(appendWrites(base, writerIds).includesState(original)).isFalse();
+  }
+
+  @Test
+  void rebuildIncludesExactlyTheHistoriesThatItMerged() {
+    StoredClusterState first = appendWrites(base, 1, 1, 1);
+    StoredClusterState second = appendWrites(base, 2);
+    StoredClusterState rebuilt =
+        StoredClusterState.createRebuilt(
+            first.state().withVersion(1000), List.of(first, second), 9, 0);
+
+    assertThat(List.of(base, first, second)).allMatch(rebuilt::includesState);
+    assertThat(List.of(appendWrites(first, 1), appendWrites(second, 2), appendWrites(base, 3)))
+        .noneMatch(rebuilt::includesState);
+  }
+
+  @Test
+  void rebuildExcludesLaterWritesAndOtherJoinsBelowHorizon() {
+    StoredClusterState head = appendWrites(base, 1, 1);
+    ClusterState raised =
+        head.state()
+            .withVersion(1000)
+            .withPartitions(
+                head.state().partitions().stream().map(each -> each.withGeneration(1000)).toList());
+    StoredClusterState descendant =
+        appendWrites(
+            StoredClusterState.createRebuilt(raised, List.of(head), 9, 0),
+            LongStream.range(10, 410).toArray());
+
+    assertThat(descendant.includesState(head)).isTrue();
+    assertThat(descendant.includesState(appendWrites(head, 1))).isFalse();
+    ClusterState joined = ClusterStates.completeJoins(base.state(), _ -> true);
+    assertThat(descendant.includesState(base.createSuccessor(joined, 2))).isFalse();
   }
 
   @Test

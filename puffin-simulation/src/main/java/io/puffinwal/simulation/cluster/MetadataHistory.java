@@ -16,6 +16,7 @@ final class MetadataHistory {
   private final List<StoredClusterState> heads = new ArrayList<>();
 
   private final List<ClusterState> rebuiltStates = new ArrayList<>();
+  private byte[] firstValue = new byte[0];
 
   MetadataHistory(Oracle oracle) {
     this.oracle = oracle;
@@ -28,6 +29,9 @@ final class MetadataHistory {
       observeRestore(written);
       return;
     }
+    if (heads.isEmpty()) {
+      firstValue = written.encodeValue();
+    }
     boolean isRebuilt =
         !heads.isEmpty() && !written.lineage().gaps().equals(heads.getLast().lineage().gaps());
     if (isRebuilt) {
@@ -37,6 +41,11 @@ final class MetadataHistory {
     }
     heads.add(written);
     oracle.checkClusterState(written.state());
+  }
+
+  /** Returns the state that {@code cluster init} has written. */
+  byte[] getFirstValue() {
+    return firstValue;
   }
 
   void observeRestore(StoredClusterState restored) {

@@ -3,11 +3,14 @@ package io.puffinwal.simulation.cluster;
 import io.puffinwal.server.lifecycle.MetadataRebuild;
 import io.puffinwal.server.lifecycle.RebuildPlan;
 import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,7 @@ final class MetadataOperator {
   private final SimulatedCluster cluster;
   private final Supplier<List<String>> addresses;
   private @Nullable SimulatedProcess currentProcess;
-  private long clockOffsetNanos;
+
   private boolean isMetadataVerified = true;
   private boolean hasAcceptedUnreachable = true;
 
@@ -46,14 +49,9 @@ final class MetadataOperator {
     if (currentProcess != null) {
       cluster.getNetwork().killProcess(currentProcess, false);
     }
-    // The wall clock matters only while a reached node may lack the previous rebuilt state.
-    if (cluster.listNodes().stream()
-        .allMatch(node -> node.getServedVersion() >= cluster.getOracle().getRebuiltVersion())) {
-      clockOffsetNanos = cluster.getScheduler().getRandom().drawNanos(1, 3_600_000);
-    }
     currentProcess =
         new SimulatedProcess(cluster.getScheduler(), new Host("operator", 0, false), 1);
-    currentProcess.stepClock(clockOffsetNanos);
+    currentProcess.stepClock(cluster.getScheduler().getRandom().drawNanos(1, 3_600_000_000L));
     scheduleRebuild(currentProcess);
   }
 
@@ -64,6 +62,19 @@ final class MetadataOperator {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The last callback handles every failure.
   private void attemptRebuild(SimulatedProcess process) {
+    if (cluster.getMetadata().getValue(StoredClusterState.KEY).equals(VersionedValue.ABSENT)
+        && cluster.listNodes().stream()
+            .allMatch(
+                node ->
+                    node.isRetired()
+                        || (node.isUp() && node.getStore().getNodeMetadata().length == 0))) {
+      // No node has served, so the operator initializes the cluster again.
+      cluster.restoreMetadata(
+          Map.of(
+              StoredClusterState.KEY,
+              new VersionedValue(cluster.getMetadataHistory().getFirstValue(), 0)));
+      return;
+    }
     // The command's error message suggests the option, so it is never omitted twice in succession.
     boolean acceptsUnreachable = process.getRandom().nextBoolean() || !hasAcceptedUnreachable;
     hasAcceptedUnreachable = acceptsUnreachable;

@@ -2,15 +2,19 @@ package io.puffinwal.simulation.fault;
 
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.RandomSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
- * Restores or erases the metadata store.
+ * Restores or erases the metadata store, at any time. Its content before each such fault is a
+ * backup too, so rebuilt states return that few nodes or none have read.
  *
  * <p>A backup from before a majority of zones first joined every partition is never combined with a
  * loss of data. Together they can look like a cluster that has never run.
@@ -25,6 +29,7 @@ final class MetadataFaults {
   private final DataLossFaults dataLossFaults;
   private final List<Backup> backups = new ArrayList<>();
   private boolean hasUndoneFirstJoins;
+  private Runnable onRebuild = () -> {};
 
   MetadataFaults(
       SimulatedCluster cluster,
@@ -35,6 +40,15 @@ final class MetadataFaults {
     this.random = random;
     this.timer = timer;
     this.dataLossFaults = dataLossFaults;
+    cluster
+        .getMetadata()
+        .addWriteObserver(
+            (key, value) -> {
+              if (key.equals(StoredClusterState.KEY)
+                  && cluster.getOracle().getRebuiltVersion() == cluster.getState().version()) {
+                onRebuild.run();
+              }
+            });
   }
 
   /** Returns false while the nodes' disks are the only record of the first joins. */
@@ -42,16 +56,10 @@ final class MetadataFaults {
     return !hasUndoneFirstJoins || cluster.isMetadataVerified();
   }
 
-  /** Applies {@code fault}. Returns false if that is not possible now. */
+  /** Applies {@code fault}, and returns true. */
   boolean injectFault(Fault fault, SimulatedNode node) {
-    if (!canRestore(cluster)) {
-      return false;
-    }
     switch (fault) {
-      case LOST_METADATA -> {
-        hasUndoneFirstJoins = false;
-        restoreValues(Map.of());
-      }
+      case LOST_METADATA -> eraseValues();
       case RESTORED_METADATA -> {
         createBackup();
         timer.scheduleEnd(random.drawNanos(20, 3000), this::restoreRandomBackup, false);
@@ -66,17 +74,52 @@ final class MetadataFaults {
   }
 
   /**
-   * Returns true once nodes in a majority of zones serve with the cluster's first state, with its
-   * last rebuilt one, or with a later one. Until then no disks hold what a rebuild has to exceed.
+   * Hides the next rebuilt state from a random set of nodes, which may be all. Then crashes the
+   * other nodes, or not, and erases or restores the store again.
    */
-  static boolean canRestore(SimulatedCluster cluster) {
-    long zoneCount =
-        cluster.listNodes().stream()
-            .filter(node -> node.getServedVersion() >= cluster.getOracle().getRebuiltVersion())
-            .map(node -> node.getHost().zoneIndex())
-            .distinct()
-            .count();
-    return cluster.isMetadataVerified() && zoneCount > cluster.getSettings().zoneCount() / 2;
+  private void interruptNextRebuild() {
+    timer.scheduleEnd(random.drawNanos(4000, 20_000), () -> onRebuild = () -> {}, true);
+    onRebuild =
+        () -> {
+          onRebuild = () -> {};
+          double readerShare = random.pickInt(0, 1, 2) / 4.0;
+          List<SimulatedNode> readers =
+              cluster.listNodes().stream().filter(_ -> random.drawChance(readerShare)).toList();
+          List<Host> readerHosts = readers.stream().map(SimulatedNode::getHost).toList();
+          Predicate<Host> isHidden = host -> host.isStorageNode() && !readerHosts.contains(host);
+          long delayNanos = random.drawNanos(1, 1500);
+          timer.scheduleEnd(delayNanos + 1, cluster.getMetadata().addOutage(isHidden), true);
+          timer.scheduleEnd(
+              delayNanos + 1,
+              cluster
+                  .getNetwork()
+                  .addPartition(
+                      (source, destination) ->
+                          (isHidden.test(source) && readerHosts.contains(destination))
+                              || (isHidden.test(destination) && readerHosts.contains(source))),
+              true);
+          timer.scheduleEnd(delayNanos, () -> discardRebuild(readers), false);
+        };
+  }
+
+  private void discardRebuild(List<SimulatedNode> readers) {
+    if (random.nextBoolean()) {
+      for (SimulatedNode node : readers) {
+        node.crash();
+        timer.scheduleEnd(random.drawNanos(100, 10_000), node::start, true);
+      }
+    }
+    if (random.drawChance(0.3)) {
+      eraseValues();
+    } else {
+      restoreRandomBackup();
+      timer.scheduleEnd(random.drawNanos(500, 10_000), this::restoreRandomBackup, false);
+    }
+  }
+
+  private void eraseValues() {
+    hasUndoneFirstJoins = false;
+    restoreValues(Map.of());
   }
 
   private Backup createBackup() {
@@ -91,15 +134,14 @@ final class MetadataFaults {
 
   private void restoreRandomBackup() {
     Backup backup = random.nextBoolean() ? backups.getLast() : random.pickElement(backups);
-    if (canRestore(cluster)
-        && (backup.isInitialized || dataLossFaults.getLastLossNanos() < backup.timeNanos)) {
+    if (backup.isInitialized || dataLossFaults.getLastLossNanos() < backup.timeNanos) {
       hasUndoneFirstJoins = !backup.isInitialized;
       restoreValues(backup.values);
     }
   }
 
   private void restoreWithZone(Backup backup) {
-    if (canRestore(cluster) && backup.isInitialized) {
+    if (backup.isInitialized) {
       hasUndoneFirstJoins = false;
       cluster.restoreMetadata(backup.values);
     }
@@ -107,6 +149,10 @@ final class MetadataFaults {
 
   /** Restores under running nodes, or while all of them are stopped. */
   private void restoreValues(Map<String, VersionedValue> values) {
+    createBackup();
+    if (random.nextBoolean()) {
+      interruptNextRebuild();
+    }
     if (random.drawChance(0.3)) {
       for (SimulatedNode node : cluster.listNodes()) {
         node.crash();

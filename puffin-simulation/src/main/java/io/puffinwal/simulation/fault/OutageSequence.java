@@ -254,7 +254,7 @@ final class OutageSequence {
     hasRolledBack = true;
     Backup backup = backups.get(backups.size() - (int) random.drawLogUniform(1, backups.size()));
     backup.snapshotByNode.forEach(SimulatedNode::rollBackDisk);
-    if (random.drawChance(0.6) && MetadataFaults.canRestore(cluster)) {
+    if (random.drawChance(0.6)) {
       cluster.getOracle().countPath(RarePath.ZONE_ROLLED_BACK_DURING_OUTAGE);
       cluster.restoreMetadata(backup.metadata);
     }

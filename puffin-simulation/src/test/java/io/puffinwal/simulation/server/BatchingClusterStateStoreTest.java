@@ -180,7 +180,10 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
     var backup = metadata.copyValues();
     metadata.putState(
         StoredClusterState.createRebuilt(
-            getState().withVersion(1000), List.of(), 1, getStoredState().keyVersion()));
+            getState().withVersion(1000),
+            List.of(getStoredState(), store.getLatest()),
+            1,
+            getStoredState().keyVersion()));
     loop.resume();
     runUntilIdle();
 
@@ -205,7 +208,10 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
 
     var rebuilt =
         StoredClusterState.createRebuilt(
-            getState().withVersion(1000), List.of(), 1, getStoredState().keyVersion());
+            getState().withVersion(1000),
+            List.of(getStoredState(), store.getLatest()),
+            1,
+            getStoredState().keyVersion());
     metadata.putState(rebuilt);
     store.handlePeerState("b0", StoredClusterState.decodeCopy(rebuilt.encodeValue()));
     runUntilIdle();
@@ -214,6 +220,21 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
     assertThat(store.findRefusal()).isEmpty();
     assertThat(store.getState()).isEqualTo(rebuilt.state());
     assertThat(completedCount).isEqualTo(1);
+  }
+
+  @Test
+  void stopsAsSupersededWhenHorizonEqualsIncarnationOfSuccessor() {
+    loop.pause();
+    long incarnation = getState().version() + 1;
+    changeState(state -> state.withNode(state.getNode("a0").withIncarnation(incarnation)));
+    for (long writerId = 1; getStoredState().lineage().horizonVersion() < incarnation; writerId++) {
+      metadata.putState(getStoredState().createSuccessor(getState(), writerId));
+    }
+
+    loop.resume();
+    runUntilIdle();
+
+    assertThat(fatalErrors).singleElement().isInstanceOf(NodeSupersededException.class);
   }
 
   @Test
@@ -285,7 +306,7 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
   void completesWriteThatOverlapsPromiseWithOneVersion() {
     store.update(state -> state.withController("a0"), () -> completedCount++);
     runUntilResponseIsInFlight(() -> getState().version() == 1);
-    store.promiseRebuild();
+    store.promiseRebuild(0);
     runUntilIdle();
 
     assertThat(completedCount).isEqualTo(1);
@@ -337,7 +358,7 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
 
     metadata.dropNotifications(loop);
     metadata.restoreValues(backup);
-    store.promiseRebuild();
+    store.promiseRebuild(0);
     runUntilIdle();
 
     assertThat(store.findRefusal()).isEmpty();
@@ -357,7 +378,7 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
     long reportedVersion = store.getLatest().state().version();
     assertThat(getState().version()).isGreaterThan(reportedVersion);
     metadata.restoreValues(Map.of());
-    store.promiseRebuild();
+    store.promiseRebuild(0);
     runUntilIdle();
 
     assertThat(store.getLatest().state().version()).isEqualTo(reportedVersion);

@@ -79,7 +79,7 @@ class MetadataForkTest extends RebuildFixture {
   }
 
   @Test
-  void keepsMovedLogsWhenNodeReturnsWithEarlierRebuildOfGreaterVersion() {
+  void keepsMovedLogsWhenNodeReturnsWithEarlierRebuild() {
     startCluster(1, 2);
     List<String> secondNodes = List.of("a1", "b1", "c1");
     drainNodes(secondNodes);
@@ -96,7 +96,7 @@ class MetadataForkTest extends RebuildFixture {
     cluster.machines.replaceMetadata(Map.of());
     endOutage.run();
     startNodes(otherNodes);
-    assertThat(rebuildMetadata(false).state().version()).isLessThan(firstVersion);
+    assertThat(rebuildMetadata(false).state().version()).isGreaterThan(firstVersion);
     cluster.runFor(SETTLING_DURATION);
     setMode(List.of("a1", "b1"), NodeInfo.Mode.ACTIVE);
     drainNodes(List.of("a0", "b0"));
@@ -106,8 +106,7 @@ class MetadataForkTest extends RebuildFixture {
 
     startNodes(List.of("c1"));
     startNodes(nodeIds);
-    // Each rebuild counts as a join of its history.
-    acceptsFork = true;
+
     RebuildPlan plan = rebuildMetadata(false);
 
     assertThat(ScriptedCluster.streamMembers(plan.state()).map(Member::nodeId))

@@ -12,6 +12,7 @@ import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeMetadata;
+import io.puffinwal.protocol.message.PrepareRebuild;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.server.lifecycle.KeptCopies;
@@ -301,7 +302,7 @@ class NodeStartupTest extends MetadataFixture {
     int keyVersion = getStoredState().keyVersion();
     var rebuilt =
         StoredClusterState.createRebuilt(
-            getState().withVersion(1000), List.of(), 1, keyVersion - 1);
+            getState().withVersion(1000), List.of(getStoredState()), 1, keyVersion - 1);
     metadata.restoreValues(
         Map.of(
             StoredClusterState.KEY,
@@ -405,7 +406,7 @@ class NodeStartupTest extends MetadataFixture {
     process.start();
     assertThat(scheduler.runUntil(() -> getState().version() > reportedVersion, TIMEOUT)).isTrue();
 
-    process.startup.promiseRebuild();
+    process.startup.promiseRebuild(new PrepareRebuild(0), _ -> {});
     runUntilIdle();
 
     assertThat(process.store.getDurableMark().incarnation()).isEqualTo(reportedVersion + 2);
@@ -415,7 +416,9 @@ class NodeStartupTest extends MetadataFixture {
   void reportsStartedStateBeforeItIsDurable() {
     NodeProcess process = startUntilStateWriteIsPending();
 
-    var reported = StoredClusterState.decodeCopy(process.startup.promiseRebuild().storedState());
+    List<NodeMetadata> responses = new ArrayList<>();
+    process.startup.promiseRebuild(new PrepareRebuild(0), responses::add);
+    var reported = StoredClusterState.decodeCopy(responses.getFirst().storedState());
 
     assertThat(reported.state()).isEqualTo(getState());
   }
@@ -424,7 +427,7 @@ class NodeStartupTest extends MetadataFixture {
   void keepsRebuildPromiseAfterStart() {
     NodeProcess process = startUntilStateWriteIsPending();
     long startedVersion = getState().version();
-    process.startup.promiseRebuild();
+    process.startup.promiseRebuild(new PrepareRebuild(0), _ -> {});
     changeState(state -> state.withController("b0"));
     assertThat(scheduler.runUntil(() -> process.stateStore != null, TIMEOUT)).isTrue();
 
