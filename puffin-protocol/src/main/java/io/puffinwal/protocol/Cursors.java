@@ -31,6 +31,11 @@ public final class Cursors {
     return pairs.length == 0;
   }
 
+  /** Returns their size on the heap. Each is at most 2 bytes larger when it is encoded. */
+  public int getSizeBytes() {
+    return pairs.length * Long.BYTES;
+  }
+
   /** Returns the greatest cursor of {@code consumerIds}, or 0. */
   public long getSequence(List<Long> consumerIds) {
     long sequence = 0;

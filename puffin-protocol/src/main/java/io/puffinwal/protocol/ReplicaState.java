@@ -73,6 +73,11 @@ public record ReplicaState(
     return promisedEpoch == position.epoch() && position.end() >= trimIndex && !isDeleted;
   }
 
+  /** Returns the size of the entry and the cursors, which are the fields without a small bound. */
+  public int getVariableSizeBytes() {
+    return entry.length + cursors.getSizeBytes();
+  }
+
   public static ReplicaState decode(ByteBuf in) {
     int flags = in.readUnsignedByte();
     if ((flags & DELETED) != 0) {

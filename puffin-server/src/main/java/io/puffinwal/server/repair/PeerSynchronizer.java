@@ -203,7 +203,7 @@ final class PeerSynchronizer {
       for (int entryBytes = 0;
           !summaries.isEmpty() && entryBytes < Partition.MAX_PAGE_ENTRY_BYTES; ) {
         page.add(summaries.removeFirst());
-        entryBytes += page.getLast().state().entry().length;
+        entryBytes += page.getLast().state().getVariableSizeBytes();
       }
       int partition = comparison.getPartition().getIndex();
       context.requestPeer(

@@ -122,7 +122,7 @@ public final class DeletedLogEvictor {
       Replica replica = context.table().findReplica(batchIds.removeFirst());
       if (replica != null && isEvictable(replica.getId(), replica.getState())) {
         replicas.add(replica);
-        entryBytes += replica.getState().entry().length;
+        entryBytes += replica.getState().getVariableSizeBytes();
       }
     }
     if (!replicas.isEmpty()) {

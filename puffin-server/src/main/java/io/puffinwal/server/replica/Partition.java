@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's role in one partition, and its replicas there. */
 public final class Partition {
-  /** A message of replica states ends once its metadata entries reach this size. */
+  /** A message of replica states ends once its metadata entries and cursors reach this size. */
   public static final int MAX_PAGE_ENTRY_BYTES = 1 << 20;
 
   private final int index;
@@ -153,7 +153,7 @@ public final class Partition {
     while (replicas.hasNext() && page.size() < maxCount && entryBytes < MAX_PAGE_ENTRY_BYTES) {
       T replica = replicas.next();
       page.add(replica);
-      entryBytes += getState.apply(replica).entry().length;
+      entryBytes += getState.apply(replica).getVariableSizeBytes();
     }
     return page;
   }
