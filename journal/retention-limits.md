@@ -1,4 +1,4 @@
-Superseded in part by [truncated-configuration](truncated-configuration.md): a truncated file is detected differently.
+Superseded in part by [truncated-configuration](truncated-configuration.md): a truncated file is detected differently. Also by [refusal-during-repair](refusal-during-repair.md): lower bounds can end a refusal.
 
 # Limits per log, `log top` and reloaded rules
 

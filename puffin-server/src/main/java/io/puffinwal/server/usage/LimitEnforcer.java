@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * limit. To the protocol that is a full node, so no outcome depends on these estimates.
  *
  * <p>Appends do no accounting. A log grows no faster than the journal, so it is next checked when
- * the journal has grown by the log's headroom. Earlier segments only shrink, so their last size is
- * an upper bound, and is measured again only if the bound reaches the limit. See
+ * the journal has grown by the log's headroom. Its last size plus the bytes written since is an
+ * upper bound, so it is measured again only if the bound reaches the limit. See
  * journal/retention-limits.md. Not thread-safe.
  */
 public final class LimitEnforcer implements ReplicaTable.SegmentListener {
@@ -42,7 +42,7 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
    * A tracked log is in {@code checkQueue} or {@code measurementQueue}, is being measured, or has a
    * retry timer.
    */
-  private final class LimitedLog {
+  private static final class LimitedLog {
     final LogName name;
     Replica segment;
     long limitBytes;
@@ -56,6 +56,9 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
     /** The zone to ask. It advances after an incomplete measurement. */
     int zoneIndex;
 
+    /** The consecutive partial measurements, each of another zone, that were below the limit. */
+    int belowLimitZoneCount;
+
     EventLoop.@Nullable Timer retryTimer;
     int retryTicks;
     boolean isMeasuring;
@@ -68,7 +71,7 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
     }
 
     long estimateBytes() {
-      return Math.max(0, otherBytes + limits.measureBytes(segment));
+      return Math.max(0, otherBytes + LogMeasurement.getWrittenBytes(segment));
     }
   }
 
@@ -220,13 +223,13 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
     log.isMeasuring = true;
     QuorumLogId measuredId = log.segment.getId();
     LogMeasurement.Callback callback =
-        (otherBytes, isComplete) -> {
+        (otherBytes, coverage) -> {
           log.isMeasuring = false;
           if (!log.equals(logsByName.get(log.name))) {
             return;
           }
           if (log.segment.getId().equals(measuredId)) {
-            applyMeasurement(log, otherBytes, isComplete);
+            applyMeasurement(log, otherBytes, coverage);
           } else {
             queueMeasurement(log);
           }
@@ -234,9 +237,19 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
     new LogMeasurement(context, limits, log.segment, log.zoneIndex, callback).start();
   }
 
-  /** A lower bound can start a refusal, but cannot end one. */
-  private void applyMeasurement(LimitedLog log, long otherBytes, boolean isComplete) {
-    if (isComplete || !log.isRefused) {
+  /**
+   * A lower bound can start a refusal. Lower bounds end one only once that of every zone is below
+   * the limit, so that it neither waits for repair nor alternates with the zone that is asked.
+   */
+  private void applyMeasurement(LimitedLog log, long otherBytes, LogMeasurement.Coverage coverage) {
+    int zoneCount = context.cluster().getState().zones().size();
+    boolean isComplete = coverage == LogMeasurement.Coverage.COMPLETE;
+    boolean isPartialAndBelowLimit =
+        coverage == LogMeasurement.Coverage.PARTIAL
+            && otherBytes + LogMeasurement.getWrittenBytes(log.segment) < log.limitBytes;
+    log.belowLimitZoneCount =
+        log.isRefused && isPartialAndBelowLimit ? log.belowLimitZoneCount + 1 : 0;
+    if (isComplete || !log.isRefused || log.belowLimitZoneCount >= zoneCount) {
       log.otherBytes = otherBytes;
       setRefused(log, log.estimateBytes() >= log.limitBytes);
     }
@@ -246,7 +259,7 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
       return;
     }
     if (!isComplete) {
-      log.zoneIndex = (log.zoneIndex + 1) % context.cluster().getState().zones().size();
+      log.zoneIndex = (log.zoneIndex + 1) % zoneCount;
     }
     log.retryTicks = Math.clamp(2L * log.retryTicks, 1, MAX_RETRY_TICKS);
     log.retryTimer =

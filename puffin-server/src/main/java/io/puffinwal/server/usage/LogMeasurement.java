@@ -28,14 +28,19 @@ import java.util.function.Consumer;
  * and asks one voter of each segment. Sends no message where that voter is this node. Single use.
  */
 final class LogMeasurement {
+  /** What the measured size proves. */
+  enum Coverage {
+    /** A lower bound, because a request has failed or the segment list is unknown. */
+    FAILED,
+    /** A lower bound, because a voter that has answered lacks records. */
+    PARTIAL,
+    COMPLETE
+  }
+
   /** Receives the result, possibly during {@link #start}. */
   interface Callback {
-    /**
-     * Reports the log's retained bytes less those of the local segment, which may grow meanwhile.
-     *
-     * @param isComplete false if {@code otherBytes} is only a lower bound
-     */
-    void handleResult(long otherBytes, boolean isComplete);
+    /** Reports the log's retained bytes less the local segment's {@link #getWrittenBytes}. */
+    void handleResult(long otherBytes, Coverage coverage);
   }
 
   private final NodeContext context;
@@ -44,7 +49,7 @@ final class LogMeasurement {
   private final int zoneIndex;
   private final Callback callback;
   private long otherBytes;
-  private boolean isComplete = true;
+  private Coverage coverage = Coverage.COMPLETE;
   private int pendingCount;
 
   /** Prefers the voters of the zone {@code zoneIndex}. */
@@ -61,26 +66,9 @@ final class LogMeasurement {
     this.callback = callback;
   }
 
-  /** Answers {@code request} from the replicas of {@code table}. */
-  static MeasureSegmentsResponse measureSegments(
-      ReplicaTable table, RetentionLimits limits, MeasureSegments request) {
-    long retainedBytes = 0;
-    boolean isComplete = true;
-    for (MeasureSegments.Target target : request.targets()) {
-      Replica replica = table.findReplica(target.id());
-      if (!table.getPartition(target.id().partition()).isVoter()) {
-        // A former member may have missed trims.
-        isComplete = false;
-      } else if (replica == null) {
-        isComplete &= target.minEndIndex() == 0;
-      } else if (!replica.getState().isDeleted()) {
-        retainedBytes += limits.measureBytes(replica);
-        isComplete &=
-            replica.getMissingRecordCount() == 0
-                && replica.getState().position().end() >= target.minEndIndex();
-      }
-    }
-    return new MeasureSegmentsResponse(retainedBytes, isComplete);
+  /** Returns a count that grows with each record of {@code segment}, and that no trim lowers. */
+  static long getWrittenBytes(Replica segment) {
+    return segment.getLog().getRetainedBytes() + segment.getLog().getDiscardedBytes();
   }
 
   void start() {
@@ -107,7 +95,7 @@ final class LogMeasurement {
   private void handleMetadataLog(ReplicaState metadataLog) {
     MetadataEntry entry = MetadataEntries.decodeEntry(metadataLog);
     if (entry == null) {
-      callback.handleResult(0, /* isComplete= */ false);
+      callback.handleResult(0, Coverage.FAILED);
       return;
     }
     MetadataEntries.createArchiveLoader(context, localSegment.getId().name())
@@ -115,18 +103,22 @@ final class LogMeasurement {
             entry,
             archive -> archive.hasSegmentsFrom(entry.retainedSequence()),
             loaded -> {
-              isComplete = loaded != null;
+              if (loaded == null) {
+                coverage = Coverage.FAILED;
+              }
               requestSizes(loaded == null ? entry : loaded);
             });
   }
 
   private void requestSizes(MetadataEntry entry) {
-    if (MetadataEntries.mayListLater(entry, localSegment.getId())) {
-      isComplete = false;
-    } else {
-      otherBytes = -limits.measureBytes(localSegment);
-    }
+    otherBytes = -getWrittenBytes(localSegment);
     Map<String, List<MeasureSegments.Target>> targetsByNodeId = new LinkedHashMap<>();
+    if (MetadataEntries.mayListLater(entry, localSegment.getId())) {
+      coverage = Coverage.FAILED;
+      targetsByNodeId
+          .computeIfAbsent(context.table().getNodeId(), _ -> new ArrayList<>())
+          .add(new MeasureSegments.Target(localSegment.getId(), 0));
+    }
     for (Segment segment : entry.segments()) {
       if (!segment.isObsolete(entry.retainedSequence())) {
         targetsByNodeId
@@ -139,7 +131,7 @@ final class LogMeasurement {
     }
     pendingCount = targetsByNodeId.size();
     if (pendingCount == 0) {
-      callback.handleResult(otherBytes, isComplete);
+      callback.handleResult(otherBytes, coverage);
     }
     targetsByNodeId.forEach(
         (nodeId, targets) -> requestBytes(nodeId, new MeasureSegments(targets)));
@@ -147,7 +139,7 @@ final class LogMeasurement {
 
   private void requestBytes(String nodeId, MeasureSegments request) {
     if (nodeId.equals(context.table().getNodeId())) {
-      addResponse(measureSegments(context.table(), limits, request));
+      new SegmentMeasurement(context, limits, this::addResponse).measureSegments(request);
     } else {
       sendRequest(nodeId, request, this::addResponse);
     }
@@ -156,12 +148,14 @@ final class LogMeasurement {
   private void addResponse(Message message) {
     if (message instanceof MeasureSegmentsResponse response) {
       otherBytes += response.retainedBytes();
-      isComplete &= response.isComplete();
+      if (!response.isComplete() && coverage == Coverage.COMPLETE) {
+        coverage = Coverage.PARTIAL;
+      }
     } else {
-      isComplete = false;
+      coverage = Coverage.FAILED;
     }
     if (--pendingCount == 0) {
-      callback.handleResult(otherBytes, isComplete);
+      callback.handleResult(otherBytes, coverage);
     }
   }
 

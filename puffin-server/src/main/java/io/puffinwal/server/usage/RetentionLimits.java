@@ -1,8 +1,6 @@
 package io.puffinwal.server.usage;
 
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.server.hold.HeldSpace;
-import io.puffinwal.server.replica.Replica;
 import java.util.Map;
 
 /**
@@ -19,9 +17,8 @@ public record RetentionLimits(Map<String, Long> maxBytesByPrefix, double maxHeld
   }
 
   /** Held records count only without a cap, so that with one no consumer can stop appends. */
-  long measureBytes(Replica segment) {
-    return segment.getLog().getRetainedBytes()
-        - (maxHeldShare > 0 ? HeldSpace.measureSegment(segment, 0).sizeBytes() : 0);
+  boolean countsHeldRecords() {
+    return maxHeldShare == 0;
   }
 
   /** Returns the limit of the log {@code name}, or 0 if it has none. */

@@ -36,12 +36,23 @@ public final class UsageService {
     dispatcher.register(
         MessageType.LIST_SEGMENT_USAGE, ListSegmentUsage.class, this::handleListing);
     dispatcher.register(
-        MessageType.MEASURE_SEGMENTS,
-        MeasureSegments.class,
-        (session, requestId, request) ->
-            session.respond(
-                requestId,
-                LogMeasurement.measureSegments(context.table(), enforcer.getLimits(), request)));
+        MessageType.MEASURE_SEGMENTS, MeasureSegments.class, this::handleMeasurement);
+  }
+
+  private void handleMeasurement(Session session, long requestId, MeasureSegments request) {
+    // An invalid partition must refuse the request before it is charged to the budget.
+    request.targets().forEach(target -> context.table().getPartition(target.id().partition()));
+    RequestScope scope = session.openRequest(requestId);
+    if (scope != null) {
+      new SegmentMeasurement(
+              context,
+              enforcer.getLimits(),
+              response -> {
+                scope.close();
+                session.respond(requestId, response);
+              })
+          .measureSegments(request);
+    }
   }
 
   private void handleListing(Session session, long requestId, ListSegmentUsage request) {

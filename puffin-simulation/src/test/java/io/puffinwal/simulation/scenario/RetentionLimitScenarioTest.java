@@ -91,6 +91,32 @@ class RetentionLimitScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void resumesAfterTruncationWhileEveryReplicaLacksRecords() {
+    startLimitedCluster(1);
+    SimulatedWriter writer = openWriter();
+    commitKibibytes(writer, 60);
+    dropMessages(matchType(MessageType.READ).or(matchType(MessageType.RELAY)));
+    for (int zoneIndex : List.of(ZONE_A, ZONE_B, ZONE_C)) {
+      Runnable reconnect = disconnect(writer.getClient(), zoneIndex);
+      commitKibibytes(writer, 10);
+      runMillis(2000);
+      reconnect.run();
+      runMillis(3000);
+      commitKibibytes(writer, 1);
+    }
+    appendUntilRefused(writer);
+    assertThat(cluster.listNodes())
+        .allMatch(node -> node.getGauges().repair().missingRecordCount() > 0);
+
+    waitForValue(writer.truncateLog(60));
+
+    waitUntil(
+        () ->
+            cluster.listNodes().stream().allMatch(node -> node.getGauges().refusedLogCount() == 0));
+    waitUntil(() -> writer.getPendingCount() == 0);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void takeoverSettlesRefusedAppendsAndStaysRefused() {
     startLimitedCluster(1);
     SimulatedWriter offender = openWriter();
