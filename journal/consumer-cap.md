@@ -1,3 +1,5 @@
+Superseded in part by [cap-mean-record-size](cap-mean-record-size.md), [cap-stale-cursors](cap-stale-cursors.md), [cap-open-segments](cap-open-segments.md) and [cap-overlapping-consumers](cap-overlapping-consumers.md): held space is measured differently.
+
 # A cap on what a consumer holds
 
 2027-01-08.

@@ -1,3 +1,5 @@
+Superseded in part by [format-2-cursor-migration](format-2-cursor-migration.md) and [consumer-without-owner](consumer-without-owner.md): nodes copy the old cursors, and an open does not always take a migrated consumer.
+
 # Consumer holds, decided by the nodes
 
 2027-01-08.

@@ -109,6 +109,9 @@ public final class ProgressChecker {
 
   /** Either way, the owners must then release every truncated record, also on full disks. */
   private void resumeOrDropConsumer(SimulatedClient client, ConsumerHistory history) {
+    if (history.mayBeExpired()) {
+      scheduler.runUntil(client.dropConsumer(history)::isDone, TIMEOUT);
+    }
     Operation<SimulatedConsumer> open = client.openConsumer(history, consumer -> {});
     SimulatedConsumer consumer = waitForValue(open);
     if (scheduler.getRandom().drawChance(0.25)) {

@@ -1,5 +1,7 @@
 package io.puffinwal.simulation;
 
+import io.puffinwal.protocol.Wire;
+import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.Installations;
 import io.puffinwal.simulation.cluster.NodeOverrides;
@@ -47,6 +49,7 @@ public final class Simulation {
   private final SimulatedCluster cluster;
   private final SeedProfile profile;
   private final @Nullable RollingUpgrade upgrade;
+  private final RetentionLimits limits;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     scheduler = new Scheduler(seed, traceOutput);
@@ -66,6 +69,14 @@ public final class Simulation {
             new Installations(machineRandom, oldFraction, maxClockOffset));
     upgrade =
         oldFraction > 0 ? new RollingUpgrade(cluster, machineRandom, this::startClient) : null;
+    RandomSource capRandom = new RandomSource(Wire.mixBits(seed));
+    long maxHeldBytes =
+        capRandom.drawChance(0.4)
+            ? capRandom.drawLogUniform(50, profile.getPayloadBudgetBytes() / 4)
+            : 0;
+    scheduler.writeTrace("consumers may hold bytes:", maxHeldBytes);
+    limits =
+        new RetentionLimits(Map.of(), (double) maxHeldBytes / settings.store().capacityBytes());
   }
 
   /** Runs {@code seed} on the calling thread. {@code traceOutput} receives every event's line. */
@@ -112,27 +123,38 @@ public final class Simulation {
     // A full node is not healthy.
     if (profile != SeedProfile.FULL_DISKS && (isSequenceForced || random.drawChance(0.15))) {
       progress.waitForAllVoters();
-      workload.start();
+      startWorkload(workload);
       faults.runOutageSequence();
-      workload.stop();
+      stopWorkload(workload);
       progress.checkProgress();
       roundCount--;
     }
     for (int round = 0; round < roundCount; round++) {
-      workload.start();
+      startWorkload(workload);
       scheduler.runFor(Duration.ofNanos(random.drawNanos(1, 300)));
       faults.start();
       if (upgrade != null) {
         upgrade.start();
       }
       scheduler.runFor(Duration.ofMillis(random.nextLong(2000, 10_000) / roundCount));
-      workload.stop();
+      stopWorkload(workload);
       if (upgrade != null) {
         upgrade.stop();
       }
       faults.stop();
       progress.checkProgress();
     }
+  }
+
+  private void startWorkload(RandomWorkload workload) {
+    cluster.setRetentionLimits(limits);
+    workload.start();
+  }
+
+  /** The progress checks require every consumer to catch up, so none may expire during them. */
+  private void stopWorkload(RandomWorkload workload) {
+    workload.stop();
+    cluster.setRetentionLimits(RetentionLimits.NONE);
   }
 
   private void createIdleLogs() {

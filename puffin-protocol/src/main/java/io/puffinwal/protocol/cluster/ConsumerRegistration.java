@@ -12,12 +12,14 @@ import java.util.stream.Stream;
  *
  * @param ids the keys of its cursors, which no other registration ever has. There are several only
  *     if forked histories have both registered the consumer
- * @param principal the only one that may open it and commit; empty until an authenticated open
+ * @param principal the only one that may open it and commit; empty until an authenticated open or
+ *     an assignment
  * @param revision raised by every change, so that a delayed request does not apply
  * @param isDropping whether a drop has started since the last open. It still holds records
  * @param isExpired whether it only marks the name of a consumer that a cap has removed. It holds no
  *     records and cannot be opened
- * @param format2Id the id in its cursor shards of format 2, or 0 if it has none
+ * @param format2Id the id in its cursor shards of format 2, or 0 if it has none or they are
+ *     migrated
  */
 public record ConsumerRegistration(
     List<Long> ids,
@@ -45,6 +47,11 @@ public record ConsumerRegistration(
   public ConsumerRegistration createRevision(String newPrincipal, boolean newIsDropping) {
     return new ConsumerRegistration(
         ids, name, newPrincipal, revision + 1, newIsDropping, isExpired, format2Id);
+  }
+
+  /** Records that the metadata logs hold the cursors of its shards. */
+  public ConsumerRegistration clearFormat2Id() {
+    return new ConsumerRegistration(ids, name, principal, revision, isDropping, isExpired, 0);
   }
 
   /** Combines two histories' registrations of one {@link #name}. */

@@ -8,7 +8,7 @@ public record ReleaseLimits(@Field(1) List<Limit> limits) implements Message {
    * Every consumer of the segment's log has committed the records below {@code index}.
    *
    * @param consumerId the consumer with the least cursor, or 0 if the voter does not know the
-   *     segment
+   *     segment. Only nodes of version 0.3.0 read it
    */
   public record Limit(@Field(1) long index, @Field(2) long consumerId) {}
 }

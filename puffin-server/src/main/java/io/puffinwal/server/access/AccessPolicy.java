@@ -2,6 +2,7 @@ package io.puffinwal.server.access;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.MessageType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what an authenticated principal may do. */
@@ -17,6 +18,11 @@ public interface AccessPolicy {
 
   /** Returns the rights of {@code principal}, which is null on a plaintext connection. */
   Rights getRights(@Nullable String principal);
+
+  /** Returns the principals with a {@code consume} rule that covers {@code logPrefix}. */
+  default List<String> listConsumingPrincipals(String logPrefix) {
+    return List.of();
+  }
 
   /** Returns a value that two policies share only if they grant the same rights. */
   default String getDigest() {

@@ -60,6 +60,16 @@ public final class RuleAccessPolicy implements AccessPolicy {
   }
 
   @Override
+  public List<String> listConsumingPrincipals(String logPrefix) {
+    return rules.stream()
+        .filter(rule -> rule.right() == AccessRule.Level.CONSUME)
+        .filter(rule -> logPrefix.startsWith(rule.logPrefix()))
+        .map(AccessRule::principal)
+        .distinct()
+        .toList();
+  }
+
+  @Override
   public boolean retainsRights(AccessPolicy previous, @Nullable String principal) {
     return previous instanceof RuleAccessPolicy policy
         && policy.rules.stream()

@@ -1,6 +1,7 @@
 package io.puffinwal.server.admin;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.message.AssignConsumer;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
@@ -157,6 +158,11 @@ public final class AdminClient {
   public void raiseFeatureLevel(
       int level, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
     sendChange(new RaiseFeatureLevel(level), List.of(), onSuccess, onFailure);
+  }
+
+  public void assignConsumer(
+      AssignConsumer request, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
+    sendChange(request, List.of(), onSuccess, onFailure);
   }
 
   /** Sends {@code change} to the first node that answers, other than {@code excludedNodeIds}. */

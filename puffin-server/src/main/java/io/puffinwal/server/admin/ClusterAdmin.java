@@ -2,6 +2,7 @@ package io.puffinwal.server.admin;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.AssignConsumer;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
@@ -135,6 +136,13 @@ public final class ClusterAdmin implements AutoCloseable {
   public void raiseFeatureLevel(int level) {
     this.<ClusterState>execute(
         (onSuccess, onFailure) -> client.raiseFeatureLevel(level, onSuccess, onFailure), true);
+  }
+
+  /** Makes {@code principal} the only one that may open the consumer {@code name}. */
+  public void assignConsumer(String name, String principal) {
+    var request = new AssignConsumer(name, principal);
+    this.<ClusterState>execute(
+        (onSuccess, onFailure) -> client.assignConsumer(request, onSuccess, onFailure), true);
   }
 
   /** Ends the recovery delays of all nodes; the controller balances partitions continuously. */

@@ -31,26 +31,35 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * R26: stores cursors in this node's metadata logs, and tells the nodes of their segments how far
  * those allow a release. Not thread-safe.
  */
 public final class CursorService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CursorService.class);
   private static final ReleaseLimits.Limit UNKNOWN_LIMIT = new ReleaseLimits.Limit(0, 0);
 
   private final NodeContext context;
   private final ReplicaTable table;
   private final ArchiveLimits archives;
+  private final CursorCollector collector;
 
   public CursorService(NodeContext context) {
     this.context = context;
     table = context.table();
     archives = new ArchiveLimits(context);
+    collector = new CursorCollector(context);
   }
 
-  public void registerHandlers(Dispatcher dispatcher) {
+  /** Handles requests, migrates the cursors of format 2, and removes those of dropped consumers. */
+  public void start(Dispatcher dispatcher) {
+    CursorMigration.start(context, this);
+    collector.start();
     dispatcher.register(MessageType.STORE_CURSORS, StoreCursors.class, this::handleStoreCursors);
     dispatcher.register(
         MessageType.GET_RELEASE_LIMITS,
@@ -114,7 +123,9 @@ public final class CursorService {
       session.respond(requestId, createResponse(partition, result));
       return;
     }
-    Failure refusal = ConsumerAccess.checkUse(session, consumer);
+    boolean isMigration =
+        session.isPeer() && session.getRights().isAllowed(MessageType.Right.PEER, null);
+    Failure refusal = isMigration ? null : ConsumerAccess.checkUse(session, consumer);
     if (refusal != null) {
       session.respond(requestId, refusal);
       return;
@@ -122,10 +133,15 @@ public final class CursorService {
     validateCursors(request, consumer);
     RequestScope scope = session.openRequest(requestId);
     if (scope != null) {
-      var write = new CursorWrite(session, requestId, request, scope);
-      // A flush of thousands of cursors would delay the pushes behind it in their group.
-      context.loop().executeInGroup(SchedulingGroup.BULK, write::start);
+      new CursorWrite(request, isMigration, scope, response -> session.respond(requestId, response))
+          .scheduleWrite();
     }
+  }
+
+  /** Executes a request of this node's {@link CursorMigration}. */
+  void storeMigratedCursors(StoreCursors request, Consumer<Message> onResponse) {
+    new CursorWrite(request, /* isMigration= */ true, new RequestScope(), onResponse)
+        .scheduleWrite();
   }
 
   private void validateCursors(StoreCursors request, ConsumerRegistration consumer) {
@@ -157,19 +173,24 @@ public final class CursorService {
 
   /** One request, which may wait for pages of deleted logs (R24). */
   private final class CursorWrite {
-    private final Session session;
-    private final long requestId;
     private final StoreCursors request;
+    private final boolean isMigration;
+    private final Consumer<Message> onResponse;
     private final RequestScope scope;
     private final Partition partition;
     private final long memberId;
     private final Set<Long> droppedIds;
     private Result result = Result.OK;
+    private @Nullable String refusal;
     private int pendingCount;
 
-    CursorWrite(Session session, long requestId, StoreCursors request, RequestScope scope) {
-      this.session = session;
-      this.requestId = requestId;
+    CursorWrite(
+        StoreCursors request,
+        boolean isMigration,
+        RequestScope scope,
+        Consumer<Message> onResponse) {
+      this.isMigration = isMigration;
+      this.onResponse = onResponse;
       this.request = request;
       this.scope = scope;
       partition = table.getPartition(request.partition());
@@ -177,7 +198,12 @@ public final class CursorService {
       droppedIds = new HashSet<>(context.cluster().getState().consumers().droppedIds());
     }
 
-    void start() {
+    /** A flush of thousands of cursors would delay the pushes behind it in their group. */
+    void scheduleWrite() {
+      context.loop().executeInGroup(SchedulingGroup.BULK, this::start);
+    }
+
+    private void start() {
       pendingCount = request.cursors().size() + 1;
       for (StoreCursors.Cursor cursor : request.cursors()) {
         var id = new QuorumLogId(cursor.log(), request.partition(), 0, 0);
@@ -191,31 +217,42 @@ public final class CursorService {
       finishStep();
     }
 
-    /** A cursor creates no replica, so a consumer cannot fill the heap. */
+    /** A client's cursor creates no replica. A migrated one must not wait for its log's repair. */
     private void storeCursor(QuorumLogId id, long sequence) {
       if (!partition.isServing()
           || partition.getMemberId() != memberId
           || !table.isStateLoaded(id)
-          || table.getState(id).entry().length == 0) {
+          || (!isMigration && table.getState(id).entry().length == 0)) {
         result = Result.NOT_STORED;
         return;
       }
+      Cursors previous = table.getState(id).cursors();
+      Cursors cursors =
+          previous
+              .mergeWith(Cursors.of(request.consumerId(), sequence))
+              .removeIf(droppedIds::contains, context.cluster().getState().version());
+      String limitRefusal =
+          cursors.getSizeBytes() > previous.getSizeBytes()
+              ? table.getLimit().findCursorRefusal()
+              : null;
+      if (limitRefusal != null) {
+        refusal = limitRefusal;
+        return;
+      }
       table.restoreIfEvicted(id);
-      table.update(
-          id,
-          state ->
-              state.withCursors(
-                  state
-                      .cursors()
-                      .mergeWith(Cursors.of(request.consumerId(), sequence))
-                      .removeIf(droppedIds::contains, context.cluster().getState().version())));
+      table.update(id, state -> state.withCursors(cursors));
     }
 
     private void finishStep() {
       if (--pendingCount == 0) {
-        StoreCursorsResponse response = createResponse(partition, result);
+        if (refusal != null) {
+          LOGGER.warn(refusal);
+          collector.requestPass();
+        }
+        Message response =
+            refusal == null ? createResponse(partition, result) : Failure.ofUnavailable(refusal);
         scope.close();
-        context.durability().runWhenDurable(() -> session.respond(requestId, response));
+        context.durability().runWhenDurable(() -> onResponse.accept(response));
       }
     }
   }

@@ -1,35 +1,19 @@
 package io.puffinwal.server.hold;
 
-import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.server.replica.Replica;
-
 /**
- * Truncated records that a node stores for a consumer. Their size is an estimate.
+ * The truncated records that a node would store for a consumer if it were the only one.
  *
- * @param lagRecordCount the records after the cursor in the same segments, truncated or not
+ * @param segmentCount the closed segments that are wholly truncated, and so exist only for it
+ * @param lagRecordCount the records after the cursor in all held segments, truncated or not
  */
 public record HeldSpace(long segmentCount, long recordCount, long sizeBytes, long lagRecordCount) {
   static final HeldSpace NONE = new HeldSpace(0, 0, 0, 0);
 
-  /** Returns the truncated records from {@code cursorIndex} on, at the segment's mean size. */
-  public static HeldSpace measureSegment(Replica segment, long cursorIndex) {
-    ReplicaState state = segment.getState();
-    long startIndex = Math.max(cursorIndex, state.trimIndex());
-    if (state.commit().truncationIndex() <= startIndex) {
-      return NONE;
-    }
-    long recordCount = state.commit().truncationIndex() - startIndex;
-    double share = (double) recordCount / (state.position().end() - state.trimIndex());
-    long sizeBytes = (long) (share * segment.getLog().getRetainedBytes());
-    return new HeldSpace(1, recordCount, sizeBytes, state.commit().end() - startIndex);
-  }
-
-  /** Adds {@code factor} times {@code other}. */
-  HeldSpace add(HeldSpace other, int factor) {
+  HeldSpace add(HeldSpace other) {
     return new HeldSpace(
-        segmentCount + factor * other.segmentCount,
-        recordCount + factor * other.recordCount,
-        sizeBytes + factor * other.sizeBytes,
-        lagRecordCount + factor * other.lagRecordCount);
+        segmentCount + other.segmentCount,
+        recordCount + other.recordCount,
+        sizeBytes + other.sizeBytes,
+        lagRecordCount + other.lagRecordCount);
   }
 }

@@ -55,16 +55,13 @@ public final class RecordReleaser {
   private final CursorService cursors;
   private final SequencedSet<Replica> truncatedSegments = new LinkedHashSet<>();
   private final SequencedSet<Replica> heldSegments = new LinkedHashSet<>();
-  private final HeldSpaceTable heldSpace = new HeldSpaceTable();
-  private final DoubleSupplier maxHeldShare;
   private final HoldCap cap;
   private boolean isRoundScheduled;
 
   public RecordReleaser(NodeContext context, CursorService cursors, DoubleSupplier maxHeldShare) {
     this.context = context;
     this.cursors = cursors;
-    this.maxHeldShare = maxHeldShare;
-    cap = new HoldCap(context, heldSpace);
+    cap = new HoldCap(context, maxHeldShare);
   }
 
   public void start() {
@@ -74,9 +71,9 @@ public final class RecordReleaser {
     }
   }
 
-  /** Returns what each consumer holds on this node, as of each segment's last round. */
+  /** Returns what each consumer holds on this node, as of the last scan. */
   public Map<String, HeldSpace> listHeldSpace() {
-    return heldSpace.listTotals(context.cluster().getState().consumers());
+    return cap.listTotals();
   }
 
   private static boolean hasTruncatedRecords(Replica segment) {
@@ -100,7 +97,6 @@ public final class RecordReleaser {
   }
 
   private void startRounds() {
-    cap.enforceCap(maxHeldShare.getAsDouble());
     int roundCount = Math.ceilDiv(truncatedSegments.size(), MAX_ROUND_SEGMENT_COUNT);
     for (int index = 0; index < roundCount; index++) {
       context.loop().executeInGroup(SchedulingGroup.TAIL, () -> startRound(truncatedSegments));
@@ -123,7 +119,7 @@ public final class RecordReleaser {
       if (hasTruncatedRecords(segment)) {
         round.addSegment(segment);
       } else {
-        heldSpace.removeSegment(segment);
+        cap.removeSegment(segment);
       }
     }
     round.sendRequests();
@@ -277,11 +273,13 @@ public final class RecordReleaser {
         context.table().update(segment, own -> ReplicaRules.applyTrim(own, index));
       }
       if (hasTruncatedRecords(segment)) {
-        heldSpace.putSegment(segment, limit);
+        if (limit.index() < release.truncationIndex) {
+          cap.addSegment(segment);
+        }
         heldSegments.add(segment);
         scheduleRounds();
       } else {
-        heldSpace.removeSegment(segment);
+        cap.removeSegment(segment);
       }
     }
   }

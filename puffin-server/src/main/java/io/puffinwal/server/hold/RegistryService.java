@@ -5,21 +5,31 @@ import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
+import io.puffinwal.protocol.message.AssignConsumer;
 import io.puffinwal.protocol.message.ChangeConsumer;
+import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.ReplicaLimit;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** R26: executes {@link ChangeConsumer} requests on the cluster state. Not thread-safe. */
+/**
+ * R26: executes {@link ChangeConsumer} and {@link AssignConsumer} requests on the cluster state.
+ * Not thread-safe.
+ */
 public final class RegistryService {
   /** With the largest memberships, the state must still fit in one value of the metadata store. */
   private static final int MAX_REGISTRY_BYTES = 128 << 10;
@@ -31,14 +41,19 @@ public final class RegistryService {
       Failure.ofUnavailable("the node has another version of the consumer's registration");
 
   private final ClusterStateStore cluster;
+  private final ReplicaLimit limit;
+  private final Supplier<AccessPolicy> accessPolicy;
   private int pendingCount;
 
-  public RegistryService(ClusterStateStore cluster) {
-    this.cluster = cluster;
+  public RegistryService(NodeContext context, Supplier<AccessPolicy> accessPolicy) {
+    cluster = context.cluster();
+    limit = context.table().getLimit();
+    this.accessPolicy = accessPolicy;
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(MessageType.CHANGE_CONSUMER, ChangeConsumer.class, this::handleChange);
+    dispatcher.register(MessageType.ASSIGN_CONSUMER, AssignConsumer.class, this::handleAssignment);
   }
 
   private void handleChange(Session session, long requestId, ChangeConsumer request) {
@@ -47,23 +62,83 @@ public final class RegistryService {
     if (change.applyTo(state).consumers().equals(state.consumers())) {
       // An open of a registered consumer does not wait for the metadata store.
       session.respond(requestId, change.createResponse());
-    } else if (pendingCount == MAX_PENDING_COUNT) {
+    } else {
+      submitChange(session, requestId, change::applyTo, change::createResponse);
+    }
+  }
+
+  private void handleAssignment(Session session, long requestId, AssignConsumer request) {
+    Assignment assignment = new Assignment(request);
+    submitChange(session, requestId, assignment::applyTo, assignment::createResponse);
+  }
+
+  private void submitChange(
+      Session session,
+      long requestId,
+      UnaryOperator<ClusterState> change,
+      Supplier<Message> response) {
+    if (pendingCount == MAX_PENDING_COUNT) {
       session.respond(
           requestId, Failure.ofUnavailable(pendingCount + " changes are waiting for ZooKeeper"));
-    } else {
-      RequestScope scope = session.openRequest(requestId);
-      if (scope != null) {
-        pendingCount++;
-        cluster.update(
-            current -> scope.isClosed() ? current : change.applyTo(current),
-            () -> {
-              pendingCount--;
-              if (!scope.isClosed()) {
-                scope.close();
-                session.respond(requestId, change.createResponse());
-              }
-            });
+      return;
+    }
+    RequestScope scope = session.openRequest(requestId);
+    if (scope != null) {
+      pendingCount++;
+      cluster.update(
+          current -> scope.isClosed() ? current : change.apply(current),
+          () -> {
+            pendingCount--;
+            if (!scope.isClosed()) {
+              scope.close();
+              session.respond(requestId, response.get());
+            }
+          });
+    }
+  }
+
+  /** Sets the owner of every registration of one name. */
+  private final class Assignment {
+    /** RFC 5280 limits a certificate's common name to this length. */
+    private static final int MAX_PRINCIPAL_LENGTH = 64;
+
+    private final AssignConsumer request;
+    private @Nullable Failure refusal;
+
+    Assignment(AssignConsumer request) {
+      this.request = request;
+      if (request.principal().length() > MAX_PRINCIPAL_LENGTH) {
+        throw new InvalidRequestException(
+            "The principal is too long: length=%d maxLength=%d"
+                .formatted(request.principal().length(), MAX_PRINCIPAL_LENGTH));
       }
+    }
+
+    Message createResponse() {
+      return refusal != null ? refusal : new ClusterStateResponse(cluster.getState());
+    }
+
+    ClusterState applyTo(ClusterState state) {
+      ConsumerRegistry registry = state.consumers();
+      refusal =
+          registry.isMigrated()
+              ? new Failure(
+                  Failure.Code.INVALID_REQUEST, "No such consumer: consumer=" + request.name())
+              : Failure.ofUnavailable("the consumers of version 0.2 are not migrated yet");
+      for (ConsumerRegistration consumer : state.consumers().listByName(request.name())) {
+        refusal =
+            ConsumerAccess.checkAssignment(
+                accessPolicy.get(), request.principal(), consumer.name());
+        if (refusal != null) {
+          return state;
+        }
+        if (!consumer.principal().equals(request.principal())) {
+          registry =
+              registry.putConsumer(
+                  consumer.createRevision(request.principal(), consumer.isDropping()));
+        }
+      }
+      return registry.equals(state.consumers()) ? state : state.withConsumers(registry);
     }
   }
 
@@ -113,6 +188,9 @@ public final class RegistryService {
                 ? existing
                 : existing.createRevision(owner, /* newIsDropping= */ false);
         refusal = ConsumerAccess.checkUse(session, opened);
+        if (refusal == null && !owner.equals(existing.principal())) {
+          refusal = ConsumerAccess.checkFirstOwner(accessPolicy.get(), owner, name);
+        }
         return opened.equals(existing) ? registry : registry.putConsumer(opened);
       }
       if (request.consumerId() == 0
@@ -132,6 +210,10 @@ public final class RegistryService {
                 Failure.Code.INVALID_REQUEST,
                 "Too many consumers: consumerCount=%d limitBytes=%d. Drop the obsolete ones."
                     .formatted(registry.registrations().size(), MAX_REGISTRY_BYTES));
+      }
+      String limitRefusal = limit.findConsumerRefusal();
+      if (refusal == null && limitRefusal != null) {
+        refusal = new Failure(Failure.Code.INVALID_REQUEST, limitRefusal);
       }
       return changed;
     }

@@ -267,10 +267,10 @@ public final class StorageNode {
     SubscriptionService subscriptions = new SubscriptionService(context, reads);
     subscriptions.registerHandlers(dispatcher);
     table.setObserver(subscriptions);
-    new RegistryService(cluster).registerHandlers(dispatcher);
+    new RegistryService(context, () -> accessPolicy).registerHandlers(dispatcher);
     RegistryMigration.start(context);
     CursorService cursors = new CursorService(context);
-    cursors.registerHandlers(dispatcher);
+    cursors.start(dispatcher);
     RecordReleaser releaser =
         new RecordReleaser(context, cursors, () -> retentionLimits.maxHeldShare());
     releaser.start();

@@ -23,6 +23,10 @@ import org.slf4j.LoggerFactory;
  *   <li>at 9/8 of the limit, every new segment, and so takeovers.
  * </ol>
  *
+ * <p>It refuses new consumers from 3/4 of the limit, and a consumer's first cursor in a log from
+ * 7/8, but only once cursors use 1/32 and 1/16 of it. A node with many logs thus serves a few
+ * consumers.
+ *
  * <p>Truncations need no new replica, and a takeover without records leaves only a tombstone. The
  * last eighth therefore frees itself. To the protocol a refusal is a full node or a lost request.
  * Joins and repair are exempt, because they copy only what a peer has admitted.
@@ -46,6 +50,7 @@ public final class ReplicaLimit {
   private final long maxReplicaCount;
   private final Map<LogName, Integer> segmentCountsByName = new HashMap<>();
   private long entryBytes;
+  private long cursorBytes;
 
   ReplicaLimit(ReplicaTable table, LogStore store, long maxReplicaCount) {
     this.table = table;
@@ -55,6 +60,7 @@ public final class ReplicaLimit {
 
   void recordTransition(QuorumLogId id, ReplicaState previous, ReplicaState state) {
     entryBytes += state.entry().length - previous.entry().length;
+    cursorBytes += state.cursors().getSizeBytes() - previous.cursors().getSizeBytes();
     int change = countSegment(id, state) - countSegment(id, previous);
     if (change != 0 && segmentCountsByName.merge(id.name(), change, Integer::sum) == 0) {
       segmentCountsByName.remove(id.name());
@@ -66,10 +72,33 @@ public final class ReplicaLimit {
     return isSegment && state.promisedEpoch() > 0 && !state.isDeleted() ? 1 : 0;
   }
 
-  /** Returns the replicas, tombstones and metadata entries as a fraction of the limit. */
+  public long getMaxReplicaCount() {
+    return maxReplicaCount;
+  }
+
+  /** Returns the replicas, tombstones, metadata entries and cursors as a fraction of the limit. */
   public double getUsedRatio() {
-    return (double) (table.getReplicaCount() + entryBytes / HEAP_BYTES_PER_REPLICA)
+    return (double) (table.getReplicaCount() + (entryBytes + cursorBytes) / HEAP_BYTES_PER_REPLICA)
         / maxReplicaCount;
+  }
+
+  public boolean hasCursors() {
+    return cursorBytes > 0;
+  }
+
+  /** Returns why no consumer may register, or null. */
+  public @Nullable String findConsumerRefusal() {
+    return hasExcessCursors(3.0 / 4, 1.0 / 32) ? describeLimit("Too many consumers") : null;
+  }
+
+  /** Returns why no log may get a further cursor, or null. */
+  public @Nullable String findCursorRefusal() {
+    return hasExcessCursors(7.0 / 8, 1.0 / 16) ? describeLimit("Too many cursors") : null;
+  }
+
+  private boolean hasExcessCursors(double maxUsedRatio, double maxCursorRatio) {
+    return getUsedRatio() >= maxUsedRatio
+        && cursorBytes >= maxCursorRatio * maxReplicaCount * HEAP_BYTES_PER_REPLICA;
   }
 
   boolean refusesSegments() {
@@ -111,7 +140,7 @@ public final class ReplicaLimit {
   }
 
   private String describeLimit(String problem) {
-    return "%s for the node's heap: replicaCount=%d entryBytes=%d limit=%d. Truncate or delete logs, drop abandoned consumers, or raise -Xmx."
-        .formatted(problem, table.getReplicaCount(), entryBytes, maxReplicaCount);
+    return "%s for the node's heap: replicaCount=%d entryBytes=%d cursorBytes=%d limit=%d. Truncate or delete logs, drop abandoned consumers, or raise -Xmx."
+        .formatted(problem, table.getReplicaCount(), entryBytes, cursorBytes, maxReplicaCount);
   }
 }

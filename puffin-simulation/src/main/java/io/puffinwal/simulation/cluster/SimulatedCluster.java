@@ -105,6 +105,13 @@ public final class SimulatedCluster {
   /** Sets the limits of running nodes, and of those that start later. */
   public void setRetentionLimits(RetentionLimits limits) {
     retentionLimits = limits;
+    if (limits.maxHeldShare() > 0) {
+      // With a replica limit, a consumer can expire for its segments at any size.
+      oracle.setMaxHeldBytes(
+          settings.maxReplicaCount() == Long.MAX_VALUE
+              ? (long) (limits.maxHeldShare() * settings.store().capacityBytes())
+              : 0);
+    }
     nodes.forEach(SimulatedNode::reloadRetentionLimits);
   }
 

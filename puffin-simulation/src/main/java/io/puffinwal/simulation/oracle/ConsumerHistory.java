@@ -1,9 +1,11 @@
 package io.puffinwal.simulation.oracle;
 
+import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogPage;
+import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.simulation.runtime.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +28,14 @@ public final class ConsumerHistory {
   /** The instances below this index were opened before the start of an acknowledged drop. */
   private int droppedInstanceCount;
 
+  /** An expiry counts as a drop that ends with the first later drop that the client confirms. */
+  private int expiryCount;
+
+  private int finishedExpiryCount;
+
+  /** An upper bound of what the consumer has held at any time since its last acknowledged drop. */
+  private long peakHeldBytes;
+
   ConsumerHistory(Oracle oracle, ConsumerInfo info) {
     this.oracle = oracle;
     this.info = info;
@@ -45,6 +55,46 @@ public final class ConsumerHistory {
     startedDropCount++;
     registration = null;
     return call;
+  }
+
+  /** Returns true if opens may fail until the next drop. */
+  public boolean mayBeExpired() {
+    return expiryCount > finishedExpiryCount;
+  }
+
+  /** Checks an expiry that the metadata store has just accepted. */
+  void checkExpiry(long maxHeldBytes) {
+    updatePeakHeldBytes();
+    require(
+        peakHeldBytes > maxHeldBytes,
+        "expired below the cap; peakHeldBytes and maxHeldBytes:",
+        peakHeldBytes,
+        maxHeldBytes);
+    oracle.countPath(RarePath.CONSUMER_EXPIRED);
+    expiryCount++;
+    startDrop();
+  }
+
+  /** Only an acknowledged commit lowers the bound, so this must precede each. */
+  private void updatePeakHeldBytes() {
+    long heldBytes = 0;
+    for (LogHistory log : oracle.listLogs()) {
+      long cursor =
+          registration == null ? 0 : registration.acknowledgedCursors.getOrDefault(log, 0L);
+      for (AppendHistory append : log.listAcceptedAppends()) {
+        if (followsLog(log)
+            && append.segment != null
+            && append.outcome != AppendOutcome.ABSENT
+            && append.sequence >= cursor
+            && append.sequence < log.getRequestedStart()) {
+          heldBytes +=
+              RecordBatch.RECORD_HEADER_BYTES
+                  + append.payload.length
+                  + append.segment.id.getTimestampBytes();
+        }
+      }
+    }
+    peakHeldBytes = Math.max(peakHeldBytes, heldBytes);
   }
 
   public boolean followsLog(LogHistory log) {
@@ -85,6 +135,7 @@ public final class ConsumerHistory {
   public final class Call {
     private final @Nullable Registration initialRegistration = registration;
     private final int initialFinishedDropCount = finishedDropCount;
+    private final int initialExpiryCount = expiryCount;
     private final int initialInstanceCount = instances.size();
     private final Map<LogHistory, Long> initialCursors =
         registration == null ? Map.of() : new HashMap<>(registration.acknowledgedCursors);
@@ -110,6 +161,14 @@ public final class ConsumerHistory {
       finishedDropCount++;
       droppedInstanceCount =
           Math.max(droppedInstanceCount, isAcknowledged ? initialInstanceCount : 0);
+      peakHeldBytes = isAcknowledged ? 0 : peakHeldBytes;
+    }
+
+    /** Records that this drop has removed the name, or has found no registration. */
+    public void finishEarlierExpiries() {
+      int count = Math.max(0, initialExpiryCount - finishedExpiryCount);
+      finishedExpiryCount += count;
+      finishedDropCount += count;
     }
 
     public void checkCursors(List<ConsumerCursor> cursors) {
@@ -184,6 +243,7 @@ public final class ConsumerHistory {
     }
 
     public void proveCommit(LogPage page) {
+      updatePeakHeldBytes();
       if (ownRegistration != null) {
         ownRegistration.acknowledgedCursors.merge(
             oracle.getLog(page.logName()), page.getEndSequence(), Math::max);

@@ -5,6 +5,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.simulation.runtime.Host;
@@ -45,6 +46,8 @@ public final class Oracle {
 
   private boolean ignoresViolations;
   private int maxFeatureLevel;
+  private final Set<Long> expiredConsumerIds = new HashSet<>();
+  private long maxHeldBytes = Long.MAX_VALUE;
 
   public Oracle(Scheduler scheduler, int zoneCount) {
     this.scheduler = scheduler;
@@ -90,6 +93,16 @@ public final class Oracle {
   public void checkClusterState(ClusterState state) {
     maxFeatureLevel = Math.max(maxFeatureLevel, state.featureLevel());
     membershipChecker.checkState(state);
+    for (ConsumerRegistration consumer : state.consumers().registrations()) {
+      if (consumer.isExpired() && expiredConsumerIds.add(consumer.getId())) {
+        getConsumer(consumer.name().name(), consumer.name().logPrefix()).checkExpiry(maxHeldBytes);
+      }
+    }
+  }
+
+  /** Sets the size in bytes that a consumer may hold without expiring. */
+  public void setMaxHeldBytes(long maxHeldBytes) {
+    this.maxHeldBytes = maxHeldBytes;
   }
 
   /** Returns the highest feature level that any history has had. */

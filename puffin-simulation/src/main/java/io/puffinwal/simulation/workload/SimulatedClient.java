@@ -265,10 +265,14 @@ public final class SimulatedClient {
         client.dropConsumer(history.getInfo().name()),
         result -> {
           call.finishDrop(/* isAcknowledged= */ true);
+          call.finishEarlierExpiries();
           return history.getInfo();
         },
         failure -> {
           call.finishDrop(/* isAcknowledged= */ false);
+          if (failure instanceof ConsumerNotFoundException) {
+            call.finishEarlierExpiries();
+          }
           return failure instanceof ConsumerNotFoundException;
         });
   }

@@ -3,17 +3,21 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.ConsumerExpiredException;
+import io.puffinwal.client.LogPage;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.server.hold.HeldSpace;
 import io.puffinwal.server.usage.RetentionLimits;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.ConsumerHistory;
+import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedConsumer;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -42,7 +46,7 @@ class ConsumerCapScenarioTest extends ConsumerScenario {
     commitRecords(writer, 5);
     runMillis(2000);
     assertThat(getVoter(ZONE_A).getGauges().heldSpaceByConsumer())
-        .containsEntry("feed", new HeldSpace(1, 180, 180 * RECORD_BYTES, 185));
+        .containsEntry("feed", new HeldSpace(0, 180, 180 * RECORD_BYTES, 185));
 
     ConsumerHistory.Call expiry = getFeed().startDrop();
     commitAndTruncate(writer, 40);
@@ -144,10 +148,220 @@ class ConsumerCapScenarioTest extends ConsumerScenario {
     assertThat(listExpiredNames()).containsExactly("feed");
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void largeRecordsOutsideTheHeldRangeDoNotCount() {
+    startCappedCluster(Map.of());
+    SimulatedConsumer consumer = openConsumer(startClient());
+    SimulatedWriter writer = openWriter();
+    commitRecord(writer, 100_000);
+    waitForValue(consumer.commitPages(pollUntil(consumer, 1)));
+    consumer.close();
+    commitRecords(writer, 20);
+    commitRecord(writer, 100_000);
+
+    waitForValue(writer.truncateLog(21));
+    runMillis(3000);
+
+    assertThat(listExpiredNames()).isEmpty();
+    assertThat(getHeldSpace(getVoter(ZONE_A)).sizeBytes()).isEqualTo(20 * RECORD_BYTES);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void largeHeldRecordCountsDespiteManySmallRetainedOnes() {
+    startCappedCluster(Map.of());
+    openConsumer(startClient()).close();
+    SimulatedWriter writer = openWriter();
+    commitRecord(writer, CAP_RECORD_COUNT * RECORD_BYTES);
+    commitRecords(writer, 50);
+
+    waitForValue(writer.truncateLog(1));
+
+    waitUntil(() -> !listExpiredNames().isEmpty());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void consumerExpiresOnlyAboveTheExactCap() {
+    startCappedCluster(Map.of());
+    openConsumer(startClient()).close();
+    SimulatedWriter writer = openWriter();
+    for (int round = 0; round < CAP_RECORD_COUNT / 2; round++) {
+      commitRecord(writer, 100 - round % 90);
+      commitRecord(writer, 100 + round % 90);
+    }
+    commitRecord(writer, 50_000);
+
+    waitForValue(writer.truncateLog(CAP_RECORD_COUNT));
+    runMillis(3000);
+
+    assertThat(listExpiredNames()).isEmpty();
+    setCap(Map.of(), CAP_RECORD_COUNT * RECORD_BYTES - 1);
+    waitUntil(() -> !listExpiredNames().isEmpty());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void openSegmentsDoNotCountAgainstTheReplicaLimit() {
+    startCluster(createLargeSettings(1).withMaxReplicaCount(100));
+    cluster.setRetentionLimits(new RetentionLimits(Map.of(), 0.1));
+    openConsumer(startClient()).close();
+
+    openAll(startClient(), listLogs(20)).forEach(writer -> commitAndTruncate(writer, 1));
+    runMillis(3000);
+
+    assertThat(listExpiredNames()).isEmpty();
+    assertThat(getHeldSpace(getVoter(ZONE_A)).recordCount()).isEqualTo(20);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void voterThatMissesACommitCausesNoExpiry() {
+    startCappedCluster(Map.of());
+    SimulatedConsumer consumer = openConsumer(startClient());
+    SimulatedWriter writer = openWriter();
+    suspendRepair();
+    dropMessages(matchType(MessageType.STORE_CURSORS).and(matchReceiverZones(ZONE_C)));
+
+    for (int round = 1; round <= 5; round++) {
+      commitRecords(writer, 2 * CAP_RECORD_COUNT);
+      waitForValue(consumer.commitPages(pollUntil(consumer, writer.getCommittedEndSequence())));
+      waitForValue(writer.truncateLog(writer.getCommittedEndSequence()));
+      runMillis(1000);
+    }
+
+    assertThat(listExpiredNames()).isEmpty();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void newConsumerIsNotChargedForRecordsThatAQuorumHasReleased() {
+    startCappedCluster(Map.of());
+    SimulatedWriter writer = openWriter();
+    AppendHistory append = commitRecords(writer, 2 * CAP_RECORD_COUNT).getFirst();
+    runMillis(500);
+    suspendRepair();
+    Runnable heal =
+        dropMessages(matchType(MessageType.RELEASE_LIMITS).and(matchReceiverZones(ZONE_C)));
+    waitForValue(writer.truncateLog(2 * CAP_RECORD_COUNT));
+    runMillis(1000);
+    openConsumer(startClient()).close();
+
+    heal.run();
+    runMillis(10_000);
+
+    assertThat(storesRecord(getVoter(ZONE_C), append)).isTrue();
+    assertThat(listExpiredNames()).isEmpty();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void formerMemberChargesNothingAfterTheCommit() {
+    startCluster(createLargeSettings(2));
+    SimulatedConsumer consumer = openConsumer(startClient());
+    AppendHistory append = commitAndTruncate(openWriter(), 2 * CAP_RECORD_COUNT);
+    SimulatedNode former = getVoter(ZONE_A);
+    SimulatedNode target = getSpare(ZONE_A);
+    waitUntil(() -> getHeldSpace(former).recordCount() > 0);
+    dropMessages(matchType(MessageType.CHECK_RANGES));
+    cluster.moveVoter(0, target);
+    waitUntil(() -> cluster.hasAllVoters() && getVoter(ZONE_A) == target);
+    waitForValue(consumer.commitPages(pollUntil(consumer, 2 * CAP_RECORD_COUNT)));
+    runMillis(1000);
+
+    setCap(Map.of(), CAP_RECORD_COUNT * RECORD_BYTES);
+    runMillis(3000);
+
+    assertThat(storesRecord(former, append)).isTrue();
+    assertThat(listExpiredNames()).isEmpty();
+    assertThat(getHeldSpace(former).sizeBytes()).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void overlappingConsumersAreEachChargedForAllThatTheyHold() {
+    startCappedCluster(Map.of());
+    List<LogHistory> logs = listLogs(2);
+    List<SimulatedWriter> writers = openAll(startClient(), logs);
+    for (int index = 0; index < 2; index++) {
+      SimulatedConsumer consumer =
+          waitForValue(
+              startClient()
+                  .openConsumer(
+                      cluster.getOracle().getConsumer("feed" + index, "ledger"), _ -> {}));
+      log = logs.get(index);
+      String logName = log.getName();
+      commitRecords(writers.get(index), 1);
+      List<LogPage> pages = pollUntil(consumer, 1);
+      waitForValue(
+          consumer.commitPages(
+              pages.stream().filter(page -> page.logName().equals(logName)).toList()));
+      consumer.close();
+    }
+
+    writers.forEach(writer -> commitAndTruncate(writer, 3 * CAP_RECORD_COUNT / 4));
+
+    waitUntil(() -> listExpiredNames().size() == 2);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void archivedSegmentsCountFromEachConsumersCursor() {
+    startCappedCluster(Map.of());
+    ConsumerHistory stopped = cluster.getOracle().getConsumer("stopped", "ledger");
+    waitForValue(startClient().openConsumer(stopped, _ -> {})).close();
+    SimulatedConsumer consumer = openConsumer(startClient());
+    SimulatedClient client =
+        cluster.startClient(ZONE_A, builder -> builder.setMaxEntryItemCount(1));
+    for (int ownerIndex = 0; ownerIndex < 8; ownerIndex++) {
+      SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
+      commitRecords(writer, 5);
+      if (ownerIndex == 1) {
+        waitForValue(consumer.commitPages(pollUntil(consumer, 10)));
+      }
+      commitRecords(writer, 1);
+    }
+
+    waitForValue(waitForValue(client.openWriter(log, 0)).truncateLog(48));
+    runMillis(5000);
+
+    assertThat(getVoter(ZONE_A).getGauges().heldSpaceByConsumer())
+        .containsEntry("stopped", new HeldSpace(8, 48, 48 * RECORD_BYTES, 48))
+        .containsEntry("feed", new HeldSpace(7, 37, 37 * RECORD_BYTES, 37));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void largeHeldRecordsDoNotCountAgainstTheLimitOfTheirLog() {
+    startCappedCluster(Map.of("ledger", 20_000L));
+    openConsumer(startClient()).close();
+    SimulatedWriter writer = openWriter();
+    commitRecord(writer, 18_000);
+    waitForValue(writer.truncateLog(1));
+
+    for (int round = 0; round < 15; round++) {
+      commitRecords(writer, 10);
+      runMillis(200);
+    }
+
+    assertThat(cluster.listNodes()).allMatch(node -> node.getGauges().refusedLogCount() == 0);
+    commitRecords(writer, 30);
+    waitUntil(() -> getVoter(ZONE_A).getGauges().refusedLogCount() == 1);
+  }
+
   private void startCappedCluster(Map<String, Long> maxBytesByPrefix) {
     startCluster(createLargeSettings(1));
-    double share = (double) CAP_RECORD_COUNT * RECORD_BYTES / (256 << 20);
-    cluster.setRetentionLimits(new RetentionLimits(maxBytesByPrefix, share));
+    setCap(maxBytesByPrefix, CAP_RECORD_COUNT * RECORD_BYTES);
+  }
+
+  private void setCap(Map<String, Long> maxBytesByPrefix, long maxHeldBytes) {
+    cluster.setRetentionLimits(
+        new RetentionLimits(maxBytesByPrefix, (double) maxHeldBytes / (256 << 20)));
+  }
+
+  private List<LogHistory> listLogs(int logCount) {
+    return IntStream.range(0, logCount)
+        .mapToObj(index -> cluster.getOracle().getLog("ledger" + index))
+        .toList();
+  }
+
+  private void commitRecord(SimulatedWriter writer, int payloadBytes) {
+    waitUntil(writer.appendRecord(payloadBytes)::isAcknowledged);
+  }
+
+  private static HeldSpace getHeldSpace(SimulatedNode node) {
+    return node.getGauges().heldSpaceByConsumer().get("feed");
   }
 
   /** Returns the first of the records. */

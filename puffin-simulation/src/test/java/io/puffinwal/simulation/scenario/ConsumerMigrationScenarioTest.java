@@ -13,18 +13,22 @@ import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.workload.SimulatedConsumer;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Registrations and cursors of format 2. */
@@ -38,21 +42,9 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
 
   @RepeatedTest(SEED_COUNT)
   void holdsRecordsThroughoutAndResumesAtTheOldCursor() {
-    startCluster(1);
-    SimulatedWriter writer = openWriter();
-    List<AppendHistory> appends = commitRecords(writer, 6);
-    int shardIndex = Format2Register.getShardIndex(LogName.of("ledger"));
-    storeRegister("|r|ledger|feed", REGISTRATION, ZONE_B, ZONE_C);
-    storeRegister("|" + shardIndex + "|ledger|feed", SHARD, ZONE_A, ZONE_B);
-    storeRegister("|r|ledger|dropped", DROPPED_REGISTRATION, ZONE_A, ZONE_B, ZONE_C);
-    dropMessages(matchType(MessageType.RELEASE_LIMITS));
-    waitForValue(writer.truncateLog(6));
-    runMillis(1000);
-    killClient(writer.getClient());
-    cluster.listNodes().forEach(SimulatedNode::crash);
-    network.heal();
-    cluster.changeState(state -> state.withConsumers(ConsumerRegistry.UNMIGRATED));
-    runMillis(1000);
+    List<AppendHistory> appends = stopClusterWithFormat2Consumer();
+    // Clients must read the shards for as long as the nodes cannot copy them.
+    dropMessages(ConsumerMigrationScenarioTest::isMigrationRead);
 
     cluster.listNodes().forEach(SimulatedNode::start);
     waitUntil(() -> cluster.getState().consumers().isMigrated());
@@ -72,6 +64,36 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void nodesCopyTheCursorsBeforeTheCapAppliesAndWithoutAnInstance() {
+    List<AppendHistory> appends = stopClusterWithFormat2Consumer();
+    // The four uncommitted records are below the cap, and all six are above it.
+    cluster.setRetentionLimits(new RetentionLimits(Map.of(), 5.0 * 116 / (8 << 20)));
+    Runnable heal = dropMessages(ConsumerMigrationScenarioTest::isMigrationRead);
+    cluster.listNodes().forEach(SimulatedNode::start);
+    runMillis(10_000);
+    assertThat(cluster.getState().consumers().registrations())
+        .singleElement()
+        .matches(consumer -> !consumer.isExpired() && consumer.format2Id() == 7);
+
+    heal.run();
+
+    waitUntilReleased(appends.get(1));
+    waitUntil(() -> cluster.getState().consumers().registrations().getFirst().format2Id() == 0);
+    runMillis(3000);
+    assertThat(getVoter(ZONE_B).getGauges().heldSpaceByConsumer().get("feed").recordCount())
+        .isEqualTo(4);
+    HeldMessages shardReads =
+        recordMessages(
+            delivery ->
+                delivery.message() instanceof GetStatus request
+                    && request.id().name().isRegister());
+    assertThat(waitForValue(startClient().listConsumerCursors(getFeed())))
+        .containsExactly(new ConsumerCursor("feed", "ledger", 2, 6, 6));
+    assertThat(shardReads.getCount()).isZero();
+    cluster.setRetentionLimits(RetentionLimits.NONE);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void releasesNothingBeforeTheMigration() {
     startCluster(1);
     SimulatedWriter writer = openWriter();
@@ -87,6 +109,32 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
     assertThat(cluster.getState().consumers().isMigrated()).isFalse();
     assertThat(cluster.listNodes()).allMatch(node -> storesRecord(node, append));
     waitUntilReleased(append);
+  }
+
+  /** Returns the six truncated records, of which the consumer has committed two. */
+  private List<AppendHistory> stopClusterWithFormat2Consumer() {
+    startCluster(1);
+    SimulatedWriter writer = openWriter();
+    List<AppendHistory> appends = commitRecords(writer, 6);
+    int shardIndex = Format2Register.getShardIndex(LogName.of("ledger"));
+    storeRegister("|r|ledger|feed", REGISTRATION, ZONE_B, ZONE_C);
+    storeRegister("|" + shardIndex + "|ledger|feed", SHARD, ZONE_A, ZONE_B);
+    storeRegister("|r|ledger|dropped", DROPPED_REGISTRATION, ZONE_A, ZONE_B, ZONE_C);
+    dropMessages(matchType(MessageType.RELEASE_LIMITS));
+    waitForValue(writer.truncateLog(6));
+    runMillis(1000);
+    killClient(writer.getClient());
+    cluster.listNodes().forEach(SimulatedNode::crash);
+    network.heal();
+    cluster.changeState(state -> state.withConsumers(ConsumerRegistry.UNMIGRATED));
+    runMillis(1000);
+    return appends;
+  }
+
+  private static boolean isMigrationRead(Delivery delivery) {
+    return delivery.message() instanceof GetStatus request
+        && request.id().name().isRegister()
+        && delivery.sender().getHost().isStorageNode();
   }
 
   private void discardWrites(SimulatedNode node, long endNanos) {

@@ -1,0 +1,27 @@
+# Cursors exhausted the heap of every zone
+
+2027-01-09. Found by an independent tester (a model), among the leads.
+
+## How it showed
+
+Nodes with 512 MiB stored 41,000 logs. One consumer after another committed in 30,000 of them. At the 58th, two of three nodes exited with `OutOfMemoryError`, at 71% of their replica limit.
+
+## Cause
+
+`ReplicaLimit` counted replicas and entries, but not the 16 bytes of each cursor, and nothing refused a cursor. A dropped consumer's cursors also stayed until another consumer committed in the same log.
+
+## Fix
+
+Cursors count. From 3/4 of the limit a node refuses new consumers, and from 7/8 a cursor that would enlarge a log's state. Both lie below the limit, so that consumers cannot stop new logs, and new consumers
+fail before running ones do. Cursors may always use 1/32 and 1/16 of the limit, so that a node with many logs still serves a few consumers.
+
+`CursorCollector` removes the cursors of dropped consumers in the background. Without it, a drop would not have ended the refusal.
+
+## Test
+
+`CursorLimitScenarioTest.nodesRefuseFurtherCursorsAndConsumersUntilADrop`.
+
+## Cost
+
+A cluster with many cursors reaches its replica limit earlier. A refused cursor delays its consumer's later commits in the same partition. A drop causes one state write per cursor. As for logs, repair and joins
+ignore the limit, so nodes need similar heaps.

@@ -1,0 +1,167 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.LogPage;
+import io.puffinwal.client.UnavailableException;
+import io.puffinwal.protocol.Cursors;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.ChangeConsumer;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.ReplicaPage;
+import io.puffinwal.protocol.message.ReplicaSummary;
+import io.puffinwal.protocol.message.Synchronize;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.rpc.ChannelListener;
+import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.ConsumerHistory;
+import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.workload.Operation;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedConsumer;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Cursors count against the replica limit and the size of a page. */
+class CursorLimitScenarioTest extends ConsumerScenario {
+  private static final int LOG_COUNT = 24;
+
+  /** The logs use about 73% of it, and each consumer's cursors 0.7%. */
+  private static final int MAX_REPLICA_COUNT = 68;
+
+  @RepeatedTest(2)
+  void nodesRefuseFurtherCursorsAndConsumersUntilADrop() {
+    startCluster(createLargeSettings(1).withMaxReplicaCount(MAX_REPLICA_COUNT));
+    SimulatedClient client = startClient();
+    List<SimulatedWriter> writers = openAll(client, listLogs(LOG_COUNT));
+    writers.forEach(writer -> commitRecords(writer, 1));
+    List<SimulatedConsumer> consumers = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      consumers.add(waitForValue(client.openConsumer(getConsumer(index), _ -> {})));
+    }
+
+    List<Operation<Integer>> commits = new ArrayList<>();
+    for (SimulatedConsumer consumer : consumers) {
+      commits.add(commitAllLogs(consumer));
+      runMillis(100);
+    }
+    List<Throwable> failures = commits.stream().map(this::waitForFailure).toList();
+
+    assertThat(failures.getFirst()).isNull();
+    assertThat(failures.getLast()).isInstanceOf(UnavailableException.class);
+    assertThat(getVoter(ZONE_A).getGauges().replicaLimitUsedRatio()).isBetween(0.875, 0.9);
+    assertThat(sendRequest(new ChangeConsumer(ChangeConsumer.Operation.OPEN, 0, 5, 0, "x", "", 0)))
+        .isInstanceOfSatisfying(
+            Failure.class,
+            failure -> assertThat(failure.description()).contains("Too many consumers"));
+    writers.forEach(writer -> commitRecords(writer, 1));
+    waitForValue(commitAllLogs(consumers.getFirst()));
+
+    consumers.forEach(SimulatedConsumer::close);
+    IntStream.range(0, 30).forEach(index -> waitForValue(client.dropConsumer(getConsumer(index))));
+
+    waitUntil(
+        () ->
+            cluster.listNodes().stream()
+                .allMatch(node -> node.getGauges().replicaLimitUsedRatio() < 0.76));
+    waitForValue(commitAllLogs(openConsumer(client)));
+    // The final check would register all consumers again, which exceeds the replica limit.
+    expectsProgress = false;
+  }
+
+  @RepeatedTest(1)
+  void pagesOfSynchronizationsListingsAndJoinsCountTheCursors() {
+    startCluster(createLargeSettings(1));
+    List<LogHistory> logs = listLogs(100);
+    openAll(startClient(), logs);
+    runMillis(1000);
+    List<Integer> pageSizesBytes = new ArrayList<>();
+    dropMessages(
+        delivery -> {
+          if (delivery.message() instanceof Synchronize
+              || delivery.message() instanceof ReplicaPage) {
+            pageSizesBytes.add(delivery.frameBytes());
+          }
+          return false;
+        });
+    Cursors cursors =
+        IntStream.rangeClosed(1, 2000)
+            .mapToObj(consumerId -> Cursors.of(consumerId, 1L << 50))
+            .reduce(Cursors::mergeWith)
+            .orElseThrow();
+
+    Runnable resumeRepair = suspendSynchronization();
+    for (LogHistory target : logs) {
+      QuorumLogId id = cluster.getState().getMetadataLogId(LogName.of(target.getName()));
+      sendRequest(
+          new Synchronize(
+              0, 0, List.of(new ReplicaSummary(id, ReplicaState.EMPTY.withCursors(cursors)))));
+    }
+    resumeRepair.run();
+    waitUntil(() -> countLogsWithCursors(getVoter(ZONE_B)) == logs.size());
+    assertThat(waitForValue(startClient().listLogs())).hasSize(logs.size());
+    getVoter(ZONE_C).crash();
+    getVoter(ZONE_C).start();
+    runMillis(3000);
+    waitUntil(cluster::hasAllVoters);
+
+    assertThat(pageSizesBytes).isNotEmpty().allMatch(sizeBytes -> sizeBytes < 5 << 18);
+  }
+
+  private Runnable suspendSynchronization() {
+    return dropMessages(
+        delivery ->
+            delivery.message() instanceof Synchronize
+                && delivery.sender().getHost().isStorageNode());
+  }
+
+  private static long countLogsWithCursors(SimulatedNode node) {
+    return node.getStore().listLogs().stream()
+        .filter(stored -> !stored.getState().cursors().isEmpty())
+        .count();
+  }
+
+  private ConsumerHistory getConsumer(int index) {
+    return cluster.getOracle().getConsumer("feed" + index, "ledger");
+  }
+
+  private List<LogHistory> listLogs(int logCount) {
+    return IntStream.range(0, logCount)
+        .mapToObj(index -> cluster.getOracle().getLog("ledger" + index))
+        .toList();
+  }
+
+  private Operation<Integer> commitAllLogs(SimulatedConsumer consumer) {
+    List<LogPage> pages = new ArrayList<>();
+    while (listLogs(LOG_COUNT).stream()
+        .anyMatch(
+            target ->
+                consumer.getHistory().getNextSequence(target) < target.getBounds().endSequence())) {
+      pages.addAll(waitForValue(consumer.pollPages()));
+    }
+    return consumer.commitPages(pages);
+  }
+
+  private Message sendRequest(Message request) {
+    SimulatedProcess process = cluster.createProcess(new Host("sender", ZONE_A, false));
+    NodePool nodes =
+        new NodePool(
+            process, network.createEndpoint(process), cluster.getState(), new ChannelListener() {});
+    List<Message> responses = new ArrayList<>();
+    nodes
+        .getChannel(getMember(ZONE_A).nodeId(), TrafficClass.CONTROL)
+        .request(request, TIMEOUT, responses::add);
+    waitUntil(() -> !responses.isEmpty());
+    nodes.close();
+    return responses.getFirst();
+  }
+}
