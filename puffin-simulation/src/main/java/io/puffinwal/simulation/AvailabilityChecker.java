@@ -2,8 +2,6 @@ package io.puffinwal.simulation;
 
 import io.puffinwal.client.LogRange;
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
@@ -19,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -113,15 +112,18 @@ public final class AvailabilityChecker {
    *     earlier ones. Then no case may wait, whatever the membership says
    * @throws io.puffinwal.simulation.runtime.Violation if neither happens
    */
-  public boolean checkAvailability(Set<String> downNodeIds, boolean isSingleFault) {
+  public boolean checkAvailability(Set<String> downNodeIds, BooleanSupplier isSingleFault) {
     scheduler.pollUntilResolved(
         () -> {
           String pendingProbe = findPendingProbe();
-          return pendingProbe == null || mayWait(downNodeIds, isSingleFault)
+          return pendingProbe == null || mayWait(downNodeIds, isSingleFault.getAsBoolean())
               ? null
               : "Unavailable with a healthy majority of zones: downNodes=%s isSingleFault=%b pending=%s partitions=%s"
                   .formatted(
-                      downNodeIds, isSingleFault, pendingProbe, cluster.getState().partitions());
+                      downNodeIds,
+                      isSingleFault.getAsBoolean(),
+                      pendingProbe,
+                      cluster.getState().partitions());
         },
         POLL_INTERVAL,
         TIMEOUT);
@@ -146,17 +148,11 @@ public final class AvailabilityChecker {
     return !isSingleFault
         && cluster.getState().partitions().stream()
             .anyMatch(
-                membership ->
-                    !membership.hasSufficientSources(nodeId -> !downNodeIds.contains(nodeId)));
+                membership -> !new SourceRule(membership, downNodeIds).hasSufficientAnswers());
   }
 
   private boolean hasHealthyMajority(Set<String> downNodeIds) {
-    ClusterState state = cluster.getState();
-    return countZones(
-            node ->
-                !downNodeIds.contains(node.getId())
-                    && !node.isRetired()
-                    && state.getNode(node.getId()).mode() == NodeInfo.Mode.ACTIVE)
+    return countZones(node -> !downNodeIds.contains(node.getId()) && !node.isRetired())
         > cluster.getSettings().zoneCount() / 2;
   }
 

@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.fault;
 
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.server.controller.ControllerSettings;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.simulation.AvailabilityChecker;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -63,7 +65,7 @@ final class OutageSequence {
 
   private boolean hasRolledBack;
   private boolean hasTrustedDisks;
-  private boolean hasRunCommand;
+  private boolean hasStalledDisk;
 
   /** The cluster must be healthy, and must have no latent damage. */
   OutageSequence(SimulatedCluster cluster, OperatorFaults operatorFaults) {
@@ -78,23 +80,28 @@ final class OutageSequence {
   /** Runs a few random steps, and then brings every node back. */
   void runSteps() {
     AvailabilityChecker availability = new AvailabilityChecker(cluster);
-    boolean isAdapted = availability.checkAvailability(recoveryByNodeId.keySet(), true);
+    boolean isAdapted = availability.checkAvailability(recoveryByNodeId.keySet(), () -> true);
+    List<String> adaptedSettings = listNodeSettings();
     for (int count = random.nextInt(3, 9); count > 0; count--) {
       createBackup();
-      // A command may take effect at any later time.
-      boolean isSingleFault = executeRandomStep() && isAdapted && !hasRunCommand;
+      boolean isSingleStep = executeRandomStep() && isAdapted;
+      // A command may take effect at any later time, and is then a further event.
+      List<String> previousSettings = adaptedSettings;
+      BooleanSupplier isSingleFault =
+          () -> isSingleStep && listNodeSettings().equals(previousSettings);
       availability.restartProbes();
       isAdapted = false;
       if (random.drawChance(0.7)
           && availability.checkAvailability(recoveryByNodeId.keySet(), isSingleFault)
           && random.drawChance(0.4)) {
+        adaptedSettings = listNodeSettings();
         scheduler.runFor(computeAdaptationTime());
         // The first probes may have finished before the controller reacted to the step.
         availability.restartProbes();
         isAdapted =
             availability.checkAvailability(recoveryByNodeId.keySet(), isSingleFault)
                 && cluster.isMetadataVerified()
-                && listZones(this::isUnderprovisioned).isEmpty();
+                && (hasOnlyCurrentRelease() || listZones(this::isUnderprovisioned).isEmpty());
       } else {
         availability.runProbes(Duration.ofNanos(random.drawNanos(random.pickInt(1, 500), 3000)));
       }
@@ -104,11 +111,27 @@ final class OutageSequence {
     returnNodes(recoveryByNodeId.keySet().stream().map(cluster::getNode).toList());
   }
 
+  /** Returns what operator commands have changed: the nodes, their modes and the given-up disks. */
+  private List<String> listNodeSettings() {
+    return cluster.getState().nodes().values().stream()
+        .map(node -> node.id() + " " + node.mode() + " " + node.minDiskIncarnation())
+        .toList();
+  }
+
+  private boolean hasOnlyCurrentRelease() {
+    return cluster.getState().nodes().values().stream()
+        .allMatch(node -> node.release().equals(Release.CURRENT));
+  }
+
   /** Returns a time in which the controller reacts to any one event, on the slowest clock. */
   private Duration computeAdaptationTime() {
     ControllerSettings controller = cluster.getSettings().node().controller();
     Duration delay =
         controller.restartTimeout().plus(controller.stallTimeout()).plus(Duration.ofSeconds(1));
+    if (hasStalledDisk) {
+      // An idle disk is written after a second, and is down after three stall timeouts.
+      delay = delay.plus(controller.stallTimeout().multipliedBy(3)).plusSeconds(1);
+    }
     return Duration.ofNanos((long) (delay.toNanos() / (1 - cluster.getSettings().maxClockError())));
   }
 
@@ -129,13 +152,9 @@ final class OutageSequence {
       case RETURN_ZONE -> returnNodes(listZoneNodes(pickDownNode().getHost().zoneIndex()));
       case RETURN_NODE -> returnNodes(List.of(pickDownNode()));
       case ROLL_BACK_ZONE -> rollBackZones();
-      case RUN_COMMAND -> {
-        hasRunCommand = true;
-        operatorFaults.runRandomCommand(random.pickElement(cluster.listNodes()));
-      }
+      case RUN_COMMAND -> operatorFaults.runRandomCommand(random.pickElement(cluster.listNodes()));
       case TRUST_DISKS -> {
         hasTrustedDisks = true;
-        hasRunCommand = true;
         operatorFaults.trustDisks(
             node -> !hasRolledBack || unreliableZones.contains(node.getHost().zoneIndex()));
       }
@@ -173,13 +192,34 @@ final class OutageSequence {
   }
 
   private void failNodes(List<SimulatedNode> nodes) {
-    int kind = random.nextInt(4);
+    int kind = random.nextInt(6);
     for (SimulatedNode node : nodes) {
       if (!isDown(node)) {
         recoveryByNodeId.put(
-            node.getId(), kind < 2 ? stopNode(node, kind == 0) : silenceNode(node, kind == 2));
+            node.getId(),
+            switch (kind) {
+              case 0, 1 -> stopNode(node, kind == 0);
+              case 2, 3 -> silenceNode(node, kind == 2);
+              case 4 -> stallDisk(node);
+              default -> shutDownNode(node);
+            });
       }
     }
+  }
+
+  private Runnable stallDisk(SimulatedNode node) {
+    scheduler.writeTrace(node.getHost(), "has a stalled disk");
+    hasStalledDisk = true;
+    node.getDisk().stallOperations();
+    return node.getDisk()::resumeOperations;
+  }
+
+  private Runnable shutDownNode(SimulatedNode node) {
+    node.setStartAllowed(false);
+    if (node.isUp()) {
+      node.shutDown(node::start);
+    }
+    return () -> node.setStartAllowed(true);
   }
 
   private Runnable stopNode(SimulatedNode node, boolean isPowerLoss) {
@@ -261,7 +301,7 @@ final class OutageSequence {
     backup.snapshotByNode.keySet().forEach(SimulatedNode::start);
   }
 
-  /** A substitute takes at most twice an even share, so such a zone is down for some partitions. */
+  /** A substitute takes at most twice an even share, and old voters get no standby for the rest. */
   private boolean isUnderprovisioned(List<SimulatedNode> zoneNodes) {
     long upCount = zoneNodes.stream().filter(node -> !isDown(node)).count();
     return upCount > 0 && 2 * upCount < zoneNodes.size();

@@ -1,0 +1,68 @@
+package io.puffinwal.simulation;
+
+import io.puffinwal.protocol.cluster.CommitSet;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The sufficient answers of docs/protocol.md, by enumeration of quorums. It shares no logic with
+ * {@link Membership}, so a rule that waits too often does not excuse itself.
+ */
+record SourceRule(Membership membership, Set<String> downNodeIds) {
+  boolean hasSufficientAnswers() {
+    long voterCount =
+        membership.members().stream()
+            .filter(member -> member.isVoter() && !downNodeIds.contains(member.nodeId()))
+            .count();
+    return voterCount >= getQuorumSize() || (coversQuorums(List.of()) && hasWitnesses());
+  }
+
+  /** Checks every quorum that starts with {@code prefix}, whose entries are in zone order. */
+  private boolean coversQuorums(List<CommitSet.Entry> prefix) {
+    if (prefix.size() == getQuorumSize()) {
+      return prefix.stream().allMatch(this::countsAsAnswered)
+          && !prefix.stream().allMatch(this::isLost);
+    }
+    // A continuous node that answers covers every quorum that includes it.
+    return membership.commitSet().entries().stream()
+        .filter(entry -> prefix.isEmpty() || entry.zoneIndex() > prefix.getLast().zoneIndex())
+        .filter(entry -> !entry.isContinuous() || downNodeIds.contains(entry.nodeId()))
+        .allMatch(
+            entry -> coversQuorums(Stream.concat(prefix.stream(), Stream.of(entry)).toList()));
+  }
+
+  private boolean hasWitnesses() {
+    CommitSet commitSet = membership.commitSet();
+    List<Long> masks = new ArrayList<>(commitSet.pendingMasks());
+    masks.add(commitSet.installedMask());
+    return commitSet.entries().stream().allMatch(this::countsAsAnswered)
+        || masks.stream().allMatch(mask -> countWitnessZones(mask) >= getQuorumSize());
+  }
+
+  private long countWitnessZones(long mask) {
+    List<CommitSet.Entry> entries = membership.commitSet().entries();
+    return IntStream.range(0, entries.size())
+        .filter(index -> (mask & 1L << index) != 0 && countsAsAnswered(entries.get(index)))
+        .map(index -> entries.get(index).zoneIndex())
+        .distinct()
+        .count();
+  }
+
+  private boolean countsAsAnswered(CommitSet.Entry entry) {
+    return !downNodeIds.contains(entry.nodeId()) || isLost(entry);
+  }
+
+  private boolean isLost(CommitSet.Entry entry) {
+    Member member = membership.members().get(entry.zoneIndex());
+    return member.isLost() && member.nodeId().equals(entry.nodeId()) && !entry.isContinuous();
+  }
+
+  private int getQuorumSize() {
+    return membership.members().size() / 2 + 1;
+  }
+}
