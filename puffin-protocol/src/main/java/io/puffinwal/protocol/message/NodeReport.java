@@ -14,6 +14,8 @@ package io.puffinwal.protocol.message;
  * @param metadataRefusal why the node refuses the metadata store's content, or empty
  * @param isDiskStalled true if its disk has completed no write within the write timeout
  * @param stateVersion the version of the cluster state on its disk, or 0 from release 0.3.0
+ * @param confirmedVersion the last version that its own requests have confirmed (R23), which shows
+ *     that it reaches a majority of zones; at least 1, or 0 from release 0.3.0
  */
 public record NodeReport(
     @Field(1) long generationSum,
@@ -31,5 +33,6 @@ public record NodeReport(
     @Field(13) long repairedBytes,
     @Field(14) String metadataRefusal,
     @Field(15) boolean isDiskStalled,
-    @Field(16) long stateVersion)
+    @Field(16) long stateVersion,
+    @Field(17) long confirmedVersion)
     implements Message {}

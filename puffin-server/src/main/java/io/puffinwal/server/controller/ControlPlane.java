@@ -2,6 +2,7 @@ package io.puffinwal.server.controller;
 
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.GetNodeReport;
+import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -52,14 +53,15 @@ public final class ControlPlane {
         (session, requestId, request) -> {
           ProbeNode probe = (ProbeNode) request;
           controller.handleHeartbeat(probe.activeControllerId());
-          if (probe.nodeId().equals(nodeId)) {
+          Message wrapped = probe.findRequest();
+          if (wrapped == null && probe.nodeId().equals(nodeId)) {
             session.respond(requestId, reporter.createReport(controller.isActive()));
           } else {
             peers
                 .getChannel(probe.nodeId(), TrafficClass.CONTROL)
                 .request(
-                    new GetNodeReport(),
-                    RELAY_TIMEOUT,
+                    wrapped == null ? new GetNodeReport() : wrapped,
+                    wrapped == null ? RELAY_TIMEOUT : NodePool.PEER_REQUEST_TIMEOUT,
                     response -> session.respond(requestId, response));
           }
         });

@@ -41,10 +41,8 @@ final class FailureDetector {
     boolean hasReturned;
 
     long incarnation = -1;
-    long stateVersion;
-
-    /** Ticks for which {@code stateVersion} has been both unchanged and outdated. */
-    long stateLagTicks;
+    final VersionLag stored = new VersionLag();
+    final VersionLag confirmed = new VersionLag();
 
     /** True if the node answers, but cannot store a record or the cluster state. */
     boolean isStalled;
@@ -103,16 +101,15 @@ final class FailureDetector {
             .allMatch(
                 observation ->
                     observation.condition == NodeInfo.Condition.DOWN
-                        || observation.stateVersion == 0
-                        || observation.stateVersion >= nodeChangeVersion);
+                        || !observation.stored.isBefore(nodeChangeVersion));
   }
 
   /** Returns why the node has its observed condition. */
   String describeCondition(String nodeId) {
     Observation observation = getObservation(nodeId);
     if (observation.isStalled) {
-      return observation.stateLagTicks >= settings.getStateLagTicks()
-          ? "it does not store the cluster state: stateVersion=" + observation.stateVersion
+      return isOutdated(observation.stored)
+          ? "it does not store the cluster state: stateVersion=" + observation.stored.getVersion()
           : "its disk completes no write";
     }
     return switch (observation.condition) {
@@ -178,16 +175,22 @@ final class FailureDetector {
 
   private void observeWrites(
       Observation observation, @Nullable NodeReport report, long stateVersion) {
-    long storedVersion = report == null ? 0 : report.stateVersion();
-    boolean isLagging =
-        storedVersion > 0
-            && storedVersion < stateVersion
-            && storedVersion == observation.stateVersion;
-    observation.stateLagTicks = isLagging ? observation.stateLagTicks + 1 : 0;
-    observation.stateVersion = storedVersion;
+    // Without a majority of zones, reports are old and no node can confirm a state.
+    long expectedVersion = monitor.hasMajorityContact() ? stateVersion : 0;
+    observation.stored.advanceTick(report == null ? 0 : report.stateVersion(), expectedVersion);
+    observation.confirmed.advanceTick(
+        report == null ? 0 : report.confirmedVersion(), expectedVersion);
     observation.isStalled =
-        report != null
-            && (report.isDiskStalled() || observation.stateLagTicks >= settings.getStateLagTicks());
+        report != null && (report.isDiskStalled() || isOutdated(observation.stored));
+  }
+
+  private boolean isOutdated(VersionLag lag) {
+    return lag.getLagTicks() >= settings.getStateLagTicks();
+  }
+
+  /** Such a node is replaced, but is not down: it is the best voter of a zone that has no other. */
+  private boolean isUnableToJoin(Observation observation) {
+    return observation.crashLoop.isCrashLooping() || isOutdated(observation.confirmed);
   }
 
   private void observeZone(List<NodeInfo> nodes, Map<String, NodeReport> reports) {
@@ -263,7 +266,7 @@ final class FailureDetector {
               observation.isSuspect,
               !monitor.hasRecentAnswer(node.id()) || observation.isStalled,
               isEvictable(node.id(), observation, isWithinLimit),
-              backoff.isInBackoff(node.id()) || observation.crashLoop.isCrashLooping(),
+              backoff.isInBackoff(node.id()) || isUnableToJoin(observation),
               report != null && PartitionPlanner.hasFreeSpace(report),
               verdict.isLagging(),
               observation.condition == NodeInfo.Condition.SLOW ? verdict.severity() : 0,
@@ -272,7 +275,7 @@ final class FailureDetector {
   }
 
   private boolean isEvictable(String nodeId, Observation observation, boolean isWithinLimit) {
-    if (observation.crashLoop.isCrashLooping()) {
+    if (isUnableToJoin(observation)) {
       return true;
     }
     if (observation.condition == NodeInfo.Condition.SLOW

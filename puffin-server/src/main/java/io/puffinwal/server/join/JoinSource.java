@@ -9,11 +9,10 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
-import io.puffinwal.runtime.rpc.NodeChannel;
-import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -166,16 +165,19 @@ final class JoinSource {
 
   private void requestPage(List<QuorumLogId> after) {
     availability.recordRequest(entry.nodeId());
-    getChannel()
-        .request(
-            new JoinRead(
-                partitionIndex,
-                generation,
-                generationOrigin.version(),
-                generationOrigin.writerId(),
-                after),
-            NodePool.PEER_REQUEST_TIMEOUT,
-            this::handlePage);
+    var read =
+        new JoinRead(
+            partitionIndex,
+            generation,
+            generationOrigin.version(),
+            generationOrigin.writerId(),
+            after);
+    String recipientId = availability.getRouter().selectRecipient(entry.nodeId());
+    context.requestPeer(
+        recipientId,
+        TrafficClass.CONTROL,
+        recipientId.equals(entry.nodeId()) ? read : ProbeNode.wrapRequest(entry.nodeId(), read),
+        this::handlePage);
   }
 
   private void handlePage(Message response) {
@@ -200,9 +202,5 @@ final class JoinSource {
       hasLostPage = response instanceof ReplicaPage page && page.result() == Result.NOT_STORED;
     }
     onStatusChange.run();
-  }
-
-  private NodeChannel getChannel() {
-    return context.peers().getChannel(entry.nodeId(), TrafficClass.CONTROL);
   }
 }

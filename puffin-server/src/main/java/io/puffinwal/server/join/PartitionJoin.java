@@ -366,7 +366,8 @@ final class PartitionJoin {
                   position.end(),
                   holders.stream().map(holder -> holder.getEntry().nodeId()).toList(),
                   TrafficClass.CONTROL,
-                  /* skipsUnresponsiveSources= */ false),
+                  /* skipsUnresponsiveSources= */ false,
+                  availability.getRouter()::selectRecipient),
               tailScope,
               outcome -> {
                 if (merge != this) {

@@ -2,8 +2,6 @@ package io.puffinwal.server.join;
 
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.message.TrafficClass;
-import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
 import java.time.Duration;
 import java.util.HashMap;
@@ -14,6 +12,7 @@ import java.util.Map;
  */
 final class SourceAvailability {
   private final NodeContext context;
+  private final SourceRouter router;
   private final long timeoutNanos;
 
   /** For each node, the time of the first request since its last successful response. */
@@ -21,7 +20,12 @@ final class SourceAvailability {
 
   SourceAvailability(NodeContext context, Duration timeout) {
     this.context = context;
+    router = new SourceRouter(context);
     timeoutNanos = timeout.toNanos();
+  }
+
+  SourceRouter getRouter() {
+    return router;
   }
 
   void recordRequest(String nodeId) {
@@ -69,13 +73,6 @@ final class SourceAvailability {
   }
 
   private boolean isResponsive(String nodeId) {
-    if (nodeId.equals(context.table().getNodeId())) {
-      return true;
-    }
-    // An unused channel counts as responsive, and an idle one is probed only once per second.
-    NodeChannel channel = context.peers().getChannel(nodeId, TrafficClass.CONTROL);
-    channel.connect();
-    channel.expectMessage();
-    return channel.isResponsive();
+    return nodeId.equals(context.table().getNodeId()) || router.isReachable(nodeId);
   }
 }

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Reads uncommitted tails from other nodes, for all joins, markers and relays of this node. An
@@ -37,6 +39,7 @@ public final class TailReader {
    * @param startIndex evaluated when the read starts, since earlier reads may have stored the tail
    * @param sourceNodeIds in the order of preference
    * @param skipsUnresponsiveSources false if the caller prefers a timeout to an early failure
+   * @param selectRecipient returns the node that forwards reads to a source, or the source itself
    */
   public record Request(
       QuorumLogId id,
@@ -44,7 +47,26 @@ public final class TailReader {
       long endIndex,
       List<String> sourceNodeIds,
       TrafficClass trafficClass,
-      boolean skipsUnresponsiveSources) {}
+      boolean skipsUnresponsiveSources,
+      UnaryOperator<String> selectRecipient) {
+    /** Creates a request that asks each source directly. */
+    public Request(
+        QuorumLogId id,
+        LongSupplier startIndex,
+        long endIndex,
+        List<String> sourceNodeIds,
+        TrafficClass trafficClass,
+        boolean skipsUnresponsiveSources) {
+      this(
+          id,
+          startIndex,
+          endIndex,
+          sourceNodeIds,
+          trafficClass,
+          skipsUnresponsiveSources,
+          UnaryOperator.identity());
+    }
+  }
 
   /** Half of these tails are read at once from each holder, so a silent one delays no other. */
   private static final int PERMIT_COUNT = 128;
@@ -212,19 +234,21 @@ public final class TailReader {
             rotation.add(rotation.removeFirst());
             readRecords(index, sourceCount - 1, onRecords);
           };
-      NodeChannel channel = peers.getChannel(rotation.getFirst(), request.trafficClass);
+      String sourceId = rotation.getFirst();
+      String recipientId = request.selectRecipient.apply(sourceId);
+      NodeChannel channel = peers.getChannel(recipientId, request.trafficClass);
       if (request.skipsUnresponsiveSources && !channel.isResponsive()) {
         askNextSource.run();
         return;
       }
-      Source source = getSource(rotation.getFirst());
+      Source source = getSource(sourceId);
       Read read =
           new Read(
               request.id, index, request.endIndex, Limits.MAX_TAIL_BYTES, /* isTailing= */ true);
       RequestScope readScope = new RequestScope();
       scheduleTimeout(source, readScope, askNextSource);
       channel.request(
-          read,
+          recipientId.equals(sourceId) ? read : ProbeNode.wrapRequest(sourceId, read),
           Read.TIMEOUT,
           readScope,
           message -> {

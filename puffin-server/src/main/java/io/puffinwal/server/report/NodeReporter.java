@@ -31,6 +31,9 @@ public final class NodeReporter {
    */
   private static final int WRITE_TIMEOUT_FACTOR = 3;
 
+  /** An idle disk is written this often, because joins depend on it too. */
+  private static final int MAX_IDLE_SAMPLE_COUNT = 10;
+
   private final EventLoop loop;
   private final LogStore store;
   private final ClusterStateStore stateStore;
@@ -41,6 +44,7 @@ public final class NodeReporter {
   private long generationSum;
   private StoreStatistics lastStatistics;
   private long lastSampleNanos;
+  private int idleSampleCount;
 
   /** The stored version at the last sample, or -1 if no later state was being written. */
   private long lastWritingBaseVersion = -1;
@@ -105,7 +109,8 @@ public final class NodeReporter {
         repair.repairedBytes(),
         stateStore.findRefusal().map(MetadataRefusal::formatMessage).orElse(""),
         isDiskStalled(),
-        state.version());
+        state.version(),
+        Math.max(1, stateStore.getConfirmedState().getVersion()));
   }
 
   /** See {@link NodeReport#isDiskStalled}. */
@@ -161,6 +166,14 @@ public final class NodeReporter {
             || isDiskStalled()
             || state.getNode(store.getNodeId()).condition() == NodeInfo.Condition.SLOW)) {
       store.probeDisk();
+    }
+    boolean isIdle =
+        statistics.syncCount() == lastStatistics.syncCount() && !statistics.isWritingNodeMetadata();
+    idleSampleCount = isIdle ? idleSampleCount + 1 : 0;
+    if (idleSampleCount == MAX_IDLE_SAMPLE_COUNT) {
+      idleSampleCount = 0;
+      // Unlike a batch of the journal, this write takes no space and yields no latency sample.
+      store.writeNodeMetadata(store.getNodeMetadata(), () -> {});
     }
     lastStatistics = statistics;
     lastSampleNanos = nowNanos;

@@ -22,6 +22,9 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that lose or damage data (R1, R20-R22). */
 @Tag("slow")
@@ -154,6 +157,27 @@ class DiskScenarioTest extends Scenario {
     assertThat(getVoter(ZONE_A).listKeptCopies()).hasSize(1);
     assertThat(storesRecord(getVoter(ZONE_A), committed)).isTrue();
     assertThat(openWriter().getSettledEndSequence()).isEqualTo(1);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R18: a join copies every tail of its partition, also an unreadable one",
+      withExceptions = AssertionError.class)
+  void restartedNodeRejoinsDespiteAnUnreadableUncommittedTail() {
+    SimulatedWriter writer = startWithoutCache(3);
+    disconnect(writer.getClient(), ZONE_B, ZONE_C);
+    AppendHistory append = sendRecords(writer, 1).getFirst();
+    waitUntil(() -> storesRecord(getVoter(ZONE_A), append));
+    killClient(writer.getClient());
+    evictJournalBuffers();
+    addBadSector(getVoter(ZONE_A), append);
+
+    getVoter(ZONE_B).crash();
+    getVoter(ZONE_B).start();
+
+    waitUntil(() -> getVoter(ZONE_B).isReady() || countPath(RarePath.DISKS_TRUSTED) > 0);
+    assertThat(countPath(RarePath.DISKS_TRUSTED)).isZero();
   }
 
   @RepeatedTest(SEED_COUNT)

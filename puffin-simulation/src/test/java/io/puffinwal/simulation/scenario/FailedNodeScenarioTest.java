@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that answer but cannot work, or are not replaced at once, and then one further fault. */
 @Tag("slow")
@@ -34,6 +39,20 @@ class FailedNodeScenarioTest extends Scenario {
     assertThat(getCondition(stalled)).isEqualTo(NodeInfo.Condition.DOWN);
     stalled.getDisk().resumeOperations();
     waitUntil(cluster::hasAllVoters);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void restartDoesNotWaitForDiskThatStalledWhileIdle() {
+    startCluster(createSettings(1).withTombstoneGenerationInterval(Duration.ofSeconds(20)));
+    writer = openWriter();
+    runMillis(1000);
+    getVoter(ZONE_C).getDisk().stallOperations();
+    runMillis(5000);
+
+    getVoter(ZONE_A).crash();
+    getVoter(ZONE_A).start();
+
+    commitRecords(writer, RECORD_COUNT);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -208,6 +227,24 @@ class FailedNodeScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void substituteThatCannotReachItsSourcesIsReplaced() {
+    startWriter(3);
+    SimulatedNode spare = getSpare(ZONE_A);
+    Set<MessageType> requestTypes =
+        Set.of(MessageType.CONFIRM_STATE, MessageType.JOIN_READ, MessageType.PROBE_NODE);
+    dropMessages(
+        delivery ->
+            delivery.sender().getHost().equals(spare.getHost())
+                && requestTypes.contains(delivery.getProtocolType()));
+
+    cluster.moveVoter(0, spare);
+
+    waitUntil(() -> !cluster.hasAllVoters());
+    waitUntil(cluster::hasAllVoters);
+    assertThat(getVoter(ZONE_A)).isNotSameAs(spare);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void voterWithoutMetadataStorePassesBarrier() {
     startWriter(1);
     cluster.getMetadata().addOutage(getVoter(ZONE_A).getHost()::equals);
@@ -247,6 +284,58 @@ class FailedNodeScenarioTest extends Scenario {
     waitForCommitSet(ZONE_A, ZONE_B);
 
     commitRecords(openWriter(), RECORD_COUNT);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void restartedNodeJoinsAcrossFailedLinkAndCopiesItsSourcesTail() {
+    startWriter(1);
+    suspendRepair();
+    disconnect(writer.getClient(), ZONE_A, ZONE_C);
+    AppendHistory uncommitted = sendRecords(writer, 1).getFirst();
+    runMillis(20);
+    killClient(writer.getClient());
+    Set<Host> ends = Set.of(getVoter(ZONE_A).getHost(), getVoter(ZONE_B).getHost());
+    network.addPartition(
+        (source, destination) -> ends.contains(source) && ends.contains(destination));
+    runMillis(2000);
+
+    getVoter(ZONE_A).crash();
+    getVoter(ZONE_A).start();
+
+    waitUntil(getVoter(ZONE_A)::isReady);
+    assertThat(storesRecord(getVoter(ZONE_A), uncommitted)).isTrue();
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R21: a returning zone needs a witness in every zone that excluded it",
+      withExceptions = AssertionError.class)
+  void zoneReturnsWhileAnotherIsDown() {
+    startWriter(1);
+    getVoter(ZONE_B).getProcess().pause();
+    runMillis(3000);
+
+    getVoter(ZONE_C).getProcess().pause();
+    getVoter(ZONE_B).getProcess().resume();
+
+    commitRecords(writer, RECORD_COUNT);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value =
+          "R21: a restarted node needs every node that may hold the only other copy of a commit",
+      withExceptions = AssertionError.class)
+  void nodeRestartsAsAnotherZoneFails() {
+    startWriter(1);
+
+    stopZone(ZONE_C);
+    getVoter(ZONE_A).crash();
+    getVoter(ZONE_A).start();
+
+    commitRecords(writer, RECORD_COUNT);
   }
 
   private void assertCrashLoopEndsInSubstitution(long gapMillis) {

@@ -412,7 +412,8 @@ class AdminClientTest {
         report.repairedBytes(),
         report.metadataRefusal(),
         report.isDiskStalled(),
-        report.stateVersion());
+        report.stateVersion(),
+        report.confirmedVersion());
   }
 
   private HealthReport checkHealth() {

@@ -1,0 +1,40 @@
+# A node with a stalled disk counted as alive
+
+2027-01-09
+
+**Found by** two independent testers (models), membership part and node part.
+
+## How it showed
+
+- The disk of c1 stalled, and a1 restarted 20 s later. No log was writable, although zones a and b were healthy.
+- With zone c down, a node with a stalled disk kept its partitions beside a healthy substitute.
+- An idle node with a stalled disk received 32 partitions from a healthy one.
+- A controller with a stalled disk kept its role, and an idle node with a pending fsync of 70 s was published as healthy.
+
+## Cause
+
+The controller derived `DOWN` from silence alone. A node with a stalled disk answers probes from memory, so it stayed `SLOW`, or healthy if it was the only node
+with a latency sample. No barrier excluded it, and joins waited for its answer, which needs a durable write. A stalled write of the cluster state was not observed at all.
+
+## Fix
+
+- `WriteStallDetector` reports a disk that has completed no write for three stall timeouts, 2.1 s. The report ends when a later write completes in time.
+- `FailureDetector` marks such a node `DOWN` and silent, so substitution, barriers and proposals treat it as a dead node. It gives up the controller's role, and does not claim it.
+- An idle node rewrites its copy of the cluster state once a second. A late write of that copy starts a journal write too.
+- Balancing and drains wait until every node that is not down has stored the last change of a node, so a drain's own write tests the receivers.
+- A shutdown waits for the barrier that excludes such a node.
+
+**Tests:** in `FailedNodeScenarioTest`, `restartDoesNotWaitForStalledDisk`, `restartDoesNotWaitForDiskThatStalledWhileIdle`, `stalledDiskIsReplacedWhileZoneIsDown`,
+`drainMovesNothingToStalledSpare` and `controllerWithStalledIdleDiskLosesItsRole`. `slowDiskWithoutSubstituteKeepsVoting` guards the other side.
+
+## Cost
+
+A disk that stalls for 2.1 s loses its voters and needs a join, also in a zone with one node. An idle node writes two copies of the cluster state per second. A stalled disk is
+excluded after about 3 s, or 4 s if it was idle, against about 1 s for a dead node; a restart before that is a [waiting case](waiting-cases.md). Appends do no further work.
+
+## Rejected, and wrong guesses
+
+- The stall timeout of 0.7 s as the bound. A zone whose only disk needs 0.7 s per write could then no longer complete a quorum.
+- Adding the age of the state's write to the fsync latency. That write shares a queue with compaction and includes the event loop's delay, so load would look like a slow disk.
+- Empty journal batches as the idle write. They start no checkpoint, so an idle node's journal would grow.
+- That the durable offset shows progress. An empty batch does not advance it, and healthy nodes were marked down in `ControllerTest`. The detector counts fsyncs.

@@ -1,0 +1,108 @@
+package io.puffinwal.server.join;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
+import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.protocol.message.ProbeNode;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.server.replica.NodeContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a node of a third zone that forwards a join's reads while the link to their source is down.
+ * The controller reaches such a source, so no barrier excludes it. Not thread-safe.
+ */
+final class SourceRouter {
+  /** The delay before the first probe through a forwarder, and between later ones. */
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
+
+  /** The search for a forwarder to one source that does not answer directly. */
+  private static final class Route {
+    @Nullable String forwarderId;
+    long nextProbeNanos;
+    int failureCount;
+    boolean isProbing;
+
+    Route(long nextProbeNanos) {
+      this.nextProbeNanos = nextProbeNanos;
+    }
+  }
+
+  private final NodeContext context;
+  private final Map<String, Route> routeBySourceId = new HashMap<>();
+
+  SourceRouter(NodeContext context) {
+    this.context = context;
+  }
+
+  /** Returns true if the source answers, directly or through a forwarder. Starts due probes. */
+  boolean isReachable(String sourceId) {
+    // An unused channel counts as responsive, and an idle one is probed only once per second.
+    NodeChannel channel = context.peers().getChannel(sourceId, TrafficClass.CONTROL);
+    channel.connect();
+    channel.expectMessage();
+    if (channel.isResponsive()) {
+      routeBySourceId.remove(sourceId);
+      return true;
+    }
+    Route route = routeBySourceId.computeIfAbsent(sourceId, _ -> new Route(computeProbeNanos()));
+    if (!route.isProbing && context.loop().getNanoTime() - route.nextProbeNanos >= 0) {
+      probeSource(sourceId, route);
+    }
+    return route.forwarderId != null;
+  }
+
+  /** Returns the node that is to receive a request for the source: itself, or a forwarder. */
+  String selectRecipient(String sourceId) {
+    Route route = isReachable(sourceId) ? routeBySourceId.get(sourceId) : null;
+    return route == null || route.forwarderId == null ? sourceId : route.forwarderId;
+  }
+
+  private void probeSource(String sourceId, Route route) {
+    List<String> candidateIds = listCandidates(sourceId);
+    route.nextProbeNanos = computeProbeNanos();
+    if (candidateIds.isEmpty()) {
+      route.forwarderId = null;
+      return;
+    }
+    // The offset spreads the forwarding for different joiners over the candidates.
+    int index = context.table().getNodeId().hashCode() + route.failureCount;
+    String candidateId = candidateIds.get(Math.floorMod(index, candidateIds.size()));
+    route.isProbing = true;
+    context.requestPeer(
+        candidateId,
+        TrafficClass.CONTROL,
+        new ProbeNode(sourceId, ""),
+        response -> {
+          route.isProbing = false;
+          route.forwarderId = response instanceof NodeReport ? candidateId : null;
+          route.failureCount += response instanceof NodeReport ? 0 : 1;
+        });
+  }
+
+  /** The controller has already probed a source that is down through the other zones. */
+  private List<String> listCandidates(String sourceId) {
+    ClusterState state = context.cluster().getState();
+    NodeInfo source = state.nodes().get(sourceId);
+    if (source == null || source.condition() == NodeInfo.Condition.DOWN) {
+      return List.of();
+    }
+    String ownZone = state.getNode(context.table().getNodeId()).zone();
+    return state.nodes().values().stream()
+        .filter(node -> !node.zone().equals(ownZone) && !node.zone().equals(source.zone()))
+        .filter(node -> node.condition() != NodeInfo.Condition.DOWN)
+        .filter(node -> node.release().maxFeatureLevel() >= Release.RELEASE_031_FEATURE_LEVEL)
+        .map(NodeInfo::id)
+        .toList();
+  }
+
+  private long computeProbeNanos() {
+    return context.loop().getNanoTime() + PROBE_INTERVAL.toNanos();
+  }
+}
