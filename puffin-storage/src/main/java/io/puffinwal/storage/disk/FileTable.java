@@ -90,7 +90,8 @@ final class FileTable {
   /** Allocates the space of the file's holes. */
   synchronized void allocateSpace(String fileName) throws IOException {
     Entry entry = getEntry(fileName);
-    SpaceAllocator.allocateSpace(directory.resolve(fileName), entry.attributes.sizeBytes());
+    SpaceAllocator.allocateHoles(
+        directory.resolve(fileName), entry.attributes.sizeBytes(), SpaceAllocator::allocateSpace);
     entry.attributes = readAttributes(fileName);
   }
 
