@@ -8,6 +8,7 @@ import io.puffinwal.runtime.SchedulingGroup;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -117,6 +118,22 @@ public interface LogStore {
       SchedulingGroup group,
       RequestScope scope,
       Consumer<RecordBatch> callback);
+
+  /**
+   * Like {@link #readRecords}, for a caller that has memory for {@code reservedBytes}, which is at
+   * least {@code maxBytes}. If the first record is larger, nothing is read, and {@code onShortfall}
+   * runs with that record's size instead of {@code callback}.
+   */
+  void readReservedRecords(
+      StoredLog log,
+      long startIndexInclusive,
+      long endIndexExclusive,
+      int maxBytes,
+      int reservedBytes,
+      SchedulingGroup group,
+      RequestScope scope,
+      Consumer<RecordBatch> callback,
+      IntConsumer onShortfall);
 
   /** Returns the cost of {@link #readRecords} with these arguments. Reads no disk. */
   ReadCost estimateRead(

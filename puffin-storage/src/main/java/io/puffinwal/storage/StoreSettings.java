@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param checkpointInterval time between checkpoints while little is written
  * @param indexFanout extents per index node
  * @param scrubInterval pause before each verification of all records
+ * @param heapBytes the process's maximum heap, with which tasks, buffers and index roots scale
  */
 @RecordBuilder
 public record StoreSettings(
@@ -23,10 +24,14 @@ public record StoreSettings(
     long checkpointBytes,
     Duration checkpointInterval,
     int indexFanout,
-    Duration scrubInterval)
+    Duration scrubInterval,
+    long heapBytes)
     implements StoreSettingsBuilder.With {
   public static final int MIN_FILE_COUNT = 32;
   public static final int MIN_FILE_BYTES = 4096;
+
+  /** No limit of the store grows beyond this heap, other than with the number of logs. */
+  private static final long DEFAULT_HEAP_BYTES = 2L << 30;
 
   public StoreSettings {
     if (fileBytes < MIN_FILE_BYTES || Integer.bitCount(fileBytes) != 1) {
@@ -50,6 +55,26 @@ public record StoreSettings(
           "Intervals must be positive: checkpointInterval=%s scrubInterval=%s"
               .formatted(checkpointInterval, scrubInterval));
     }
+  }
+
+  /** Creates settings for a large heap. */
+  public StoreSettings(
+      long capacityBytes,
+      int fileBytes,
+      long cacheBytes,
+      long checkpointBytes,
+      Duration checkpointInterval,
+      int indexFanout,
+      Duration scrubInterval) {
+    this(
+        capacityBytes,
+        fileBytes,
+        cacheBytes,
+        checkpointBytes,
+        checkpointInterval,
+        indexFanout,
+        scrubInterval,
+        DEFAULT_HEAP_BYTES);
   }
 
   /** Returns the defaults for {@code capacityBytes}, which is at least 128 KiB. */

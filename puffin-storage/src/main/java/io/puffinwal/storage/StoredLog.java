@@ -15,7 +15,10 @@ public interface StoredLog {
   /** Sets {@link LiveLogs#isObserved}, which has no meaning to the store. */
   default void setObserved(boolean isObserved) {}
 
-  /** Estimates the encoded size of the stored records from the index root. Reads no disk. */
+  /**
+   * Returns the encoded size of the stored records, with their mean rounded up. After a trim it is
+   * an estimate until a background measurement has corrected it. Reads no disk.
+   */
   default long getRetainedBytes() {
     return 0;
   }

@@ -57,7 +57,6 @@ public final class NodeServer implements AutoCloseable {
 
   private final NodeConfig config;
   private final TruncationGuard truncationGuard;
-  private final ProcessBudget budget;
   private final NettyRuntime runtime;
 
   /** Completes with the fatal error, or empty after {@link #close}. */
@@ -74,9 +73,6 @@ public final class NodeServer implements AutoCloseable {
   private NodeServer(NodeConfig config) {
     this.config = config;
     truncationGuard = TruncationGuard.open(config);
-    budget =
-        ProcessBudget.divideResources(
-            ProcessResources.readLimits(), config.store(), config.cacheBytes());
     runtime = NettyRuntime.start("puffin-node", config.tls(), this::handleFatalError);
   }
 
@@ -145,13 +141,19 @@ public final class NodeServer implements AutoCloseable {
             config.adminAddress(),
             config.isAdminTlsEnabled() ? tls : null,
             new AdminRoutes(runtime, new AdminView())));
+    ProcessBudget budget =
+        ProcessBudget.divideResources(
+            ProcessResources.readLimits(),
+            config.store(),
+            DataDirectory.countMaxFiles(config.dataDirectory(), config.store()),
+            config.cacheBytes());
     CompletableFuture<Void> warmUp =
         CompletableFuture.runAsync(() -> runWarmUp(workload), Thread::startVirtualThread);
     // The session is established while the journal is recovered.
     ZooKeeperMetadataStore metadataStore = ZooKeeperMetadataStore.open(config.zooKeeper(), runtime);
     resources.push(metadataStore);
     metadataStore.startMonitor();
-    JournalStore store = openStore();
+    JournalStore store = openStore(budget);
     AuditLog auditLog = openAuditLog(metadataStore);
     RequestMetrics metrics = new RequestMetrics();
     var keptCopies = new KeptDirectories(config.dataDirectory(), runtime);
@@ -247,7 +249,7 @@ public final class NodeServer implements AutoCloseable {
     node.setRetentionLimits(reloaded.limits());
   }
 
-  private JournalStore openStore() throws IOException {
+  private JournalStore openStore(ProcessBudget budget) throws IOException {
     if (!config.isVolatileStorageAllowed()) {
       VolatileStorage.requireDurable(config.dataDirectory());
     }
@@ -270,7 +272,9 @@ public final class NodeServer implements AutoCloseable {
     }
     JournalStore store =
         DataDirectory.open(
-            config.dataDirectory(), runtime, config.store().withCacheBytes(budget.cacheBytes()));
+            config.dataDirectory(),
+            runtime,
+            config.store().withCacheBytes(budget.cacheBytes()).withHeapBytes(budget.heapBytes()));
     resources.push(store);
     if (!store.getNodeId().equals(config.nodeId())) {
       throw new IOException(

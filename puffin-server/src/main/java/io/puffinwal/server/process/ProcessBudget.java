@@ -17,7 +17,7 @@ import java.util.Optional;
  *
  * @param maxSocketCount accepted sockets, including those in a TLS handshake or a lingering close
  */
-record ProcessBudget(long cacheBytes, int maxSocketCount, SessionLimits sessions) {
+record ProcessBudget(long heapBytes, long cacheBytes, int maxSocketCount, SessionLimits sessions) {
   static final int MAX_ADMIN_SOCKET_COUNT = 32;
 
   private static final long MIN_HEAP_BYTES = 128 << 20;
@@ -42,10 +42,14 @@ record ProcessBudget(long cacheBytes, int maxSocketCount, SessionLimits sessions
   /**
    * Divides {@code resources}.
    *
+   * @param fileCount the data files that the store may keep open
    * @throws ConfigException if they are too small for a node with these settings
    */
   static ProcessBudget divideResources(
-      ProcessResources resources, StoreSettings store, Optional<Long> configuredCacheBytes) {
+      ProcessResources resources,
+      StoreSettings store,
+      long fileCount,
+      Optional<Long> configuredCacheBytes) {
     long heapBytes = resources.maxHeapBytes();
     if (heapBytes < MIN_HEAP_BYTES) {
       throw new ConfigException(
@@ -80,8 +84,11 @@ record ProcessBudget(long cacheBytes, int maxSocketCount, SessionLimits sessions
                               formatByteSize(resources.memoryBytes()), formatByteSize(heapBytes))));
     }
     int socketCount =
-        (int) Math.min(countIncomingDescriptors(resources, store), bufferBytes / BYTES_PER_SOCKET);
+        (int)
+            Math.min(
+                countIncomingDescriptors(resources, fileCount), bufferBytes / BYTES_PER_SOCKET);
     return new ProcessBudget(
+        heapBytes,
         cacheBytes,
         socketCount,
         new SessionLimits(
@@ -102,8 +109,7 @@ record ProcessBudget(long cacheBytes, int maxSocketCount, SessionLimits sessions
   }
 
   /** Returns what remains after the store's files and the outgoing connections to peers. */
-  private static long countIncomingDescriptors(ProcessResources resources, StoreSettings store) {
-    long fileCount = store.capacityBytes() / store.fileBytes();
+  private static long countIncomingDescriptors(ProcessResources resources, long fileCount) {
     long socketCount = resources.maxDescriptorCount() - FIXED_DESCRIPTOR_COUNT - fileCount;
     if (socketCount < MIN_SOCKET_DESCRIPTOR_COUNT) {
       throw new ConfigException(

@@ -23,6 +23,7 @@ import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.ReadCost;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** Serves the records that this node stores, as a voter or as a former member. */
 public final class ReplicaReader {
@@ -91,7 +92,17 @@ public final class ReplicaReader {
       SchedulingGroup group,
       RequestScope scope,
       Consumer<Records> callback) {
-    ReadCost cost = estimateCost(read);
+    submitRead(session, read, estimateCost(read), group, scope, callback);
+  }
+
+  /** A read whose first record exceeds {@code cost} releases its memory, and queues again. */
+  private void submitRead(
+      Session session,
+      Read read,
+      ReadCost cost,
+      SchedulingGroup group,
+      RequestScope scope,
+      Consumer<Records> callback) {
     scheduler.submitRead(
         session,
         group,
@@ -110,6 +121,16 @@ public final class ReplicaReader {
                     callback.accept(response);
                   }
                   onComplete.run();
+                },
+                requiredBytes -> {
+                  onComplete.run();
+                  submitRead(
+                      session,
+                      read,
+                      new ReadCost(requiredBytes, cost.diskRequestCount()),
+                      group,
+                      scope,
+                      callback);
                 }));
   }
 
@@ -140,28 +161,30 @@ public final class ReplicaReader {
         cost.diskRequestCount());
   }
 
-  /** Only the first record of the response can exceed the bytes that {@code cost} has reserved. */
   private void executeRead(
       Read read,
       ReadCost cost,
       SchedulingGroup group,
       RequestScope scope,
-      Consumer<Records> callback) {
+      Consumer<Records> callback,
+      IntConsumer onShortfall) {
     Replica replica = table.findReplica(read.id());
     if (replica == null) {
       callback.accept(explainAbsence(read));
       return;
     }
-    store.readRecords(
+    store.readReservedRecords(
         replica.getLog(),
         read.startIndexInclusive(),
         read.endIndexExclusive(),
         Math.min(getMaxBytes(read), cost.responseBytes()),
+        cost.responseBytes(),
         group,
         scope,
         records ->
             callback.accept(
-                records.count() > 0 ? new Records(Result.OK, records) : explainAbsence(read)));
+                records.count() > 0 ? new Records(Result.OK, records) : explainAbsence(read)),
+        onShortfall);
   }
 
   private Records explainAbsence(Read read) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProcessBudgetTest {
   private static final long MIB = 1 << 20;
   private static final StoreSettings STORE = StoreSettings.createDefault(500L << 30);
+  private static final long FILE_COUNT = STORE.capacityBytes() / STORE.fileBytes();
 
   @ParameterizedTest
   @CsvSource({
@@ -25,7 +26,8 @@ class ProcessBudgetTest {
     var resources =
         new ProcessResources(memoryMib * MIB, memoryMib * MIB / 4, Long.MAX_VALUE, 1 << 20);
 
-    ProcessBudget budget = ProcessBudget.divideResources(resources, STORE, Optional.empty());
+    ProcessBudget budget =
+        ProcessBudget.divideResources(resources, STORE, FILE_COUNT, Optional.empty());
 
     assertThat(budget.cacheBytes()).isEqualTo(expectedCacheMib * MIB);
     assertThat(budget.sessions().bufferBytes()).isEqualTo(expectedBufferMib * MIB);
@@ -37,7 +39,7 @@ class ProcessBudgetTest {
 
     ProcessBudget budget =
         ProcessBudget.divideResources(
-            resources, StoreSettings.createDefault(8L << 30), Optional.empty());
+            resources, StoreSettings.createDefault(8L << 30), 256, Optional.empty());
 
     assertThat(budget.maxSocketCount()).isEqualTo(384);
     assertThat(budget.sessions().maxConnectionCount()).isEqualTo(336);
@@ -62,7 +64,8 @@ class ProcessBudgetTest {
         new ProcessResources(memoryMib * MIB, heapMib * MIB, directMib * MIB, descriptorCount);
     Optional<Long> cacheBytes = Optional.ofNullable(cacheMib).map(size -> size * MIB);
 
-    assertThatThrownBy(() -> ProcessBudget.divideResources(resources, STORE, cacheBytes))
+    assertThatThrownBy(
+            () -> ProcessBudget.divideResources(resources, STORE, FILE_COUNT, cacheBytes))
         .hasMessageContaining(expectedText);
   }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 
 /** Forwards every call to the production store, and reports its changes to a history. */
@@ -151,6 +152,30 @@ final class ObservedStore implements LogStore {
       MeasurementPrecision precision,
       LongConsumer callback) {
     store.measureRecords(log, startIndexInclusive, endIndexExclusive, precision, callback);
+  }
+
+  @Override
+  public void readReservedRecords(
+      StoredLog log,
+      long startIndexInclusive,
+      long endIndexExclusive,
+      int maxBytes,
+      int reservedBytes,
+      SchedulingGroup group,
+      RequestScope scope,
+      Consumer<RecordBatch> callback,
+      IntConsumer onShortfall) {
+    history.countRead();
+    store.readReservedRecords(
+        log,
+        startIndexInclusive,
+        endIndexExclusive,
+        maxBytes,
+        reservedBytes,
+        group,
+        scope,
+        callback,
+        onShortfall);
   }
 
   @Override

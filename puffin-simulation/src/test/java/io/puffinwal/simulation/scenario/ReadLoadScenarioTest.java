@@ -50,6 +50,25 @@ class ReadLoadScenarioTest extends Scenario {
   }
 
   @RepeatedTest(1)
+  void reservesMemoryAgainForALargeRecordAmongSmallOnes() {
+    startCluster(createLargeSettings(1));
+    SimulatedWriter writer = openWriter();
+    writer.appendRecord(1 << 20);
+    for (int count = 0; count < 100; count++) {
+      waitUntil(() -> writer.getPendingCount() == 0);
+      writer.appendRecord(100);
+    }
+    runMillis(1000);
+    dropMessages(matchType(MessageType.READ).and(matchReceiverZones(ZONE_A).negate()));
+    long initialReadCount = getVoter(ZONE_A).getStoreReadCount();
+
+    assertThat(waitForValue(startClient().readRecords(log, 0, 1, 1))).hasSize(1);
+
+    // The first read ends at the record's size, which exceeds the memory that it has reserved.
+    assertThat(getVoter(ZONE_A).getStoreReadCount() - initialReadCount).isEqualTo(2);
+  }
+
+  @RepeatedTest(1)
   void boundsTheReadAheadOfStalledSubscribersAndServesOthers() {
     startCluster(createLargeSettings(1));
     int recordCount = commitMegabytes(openWriter(), 4);

@@ -5,6 +5,7 @@ import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.Manifest;
 import io.puffinwal.storage.journal.ManifestFiles;
+import io.puffinwal.storage.journal.ScrubProgress;
 import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.Fingerprint;
 import io.puffinwal.storage.stream.StreamId;
@@ -21,13 +22,18 @@ final class Checkpointer {
 
   /** What a complete checkpoint measured. {@code discardedBytes} is the total at its start. */
   record Result(
-      StreamUsage journal, StreamUsage archive, long snapshotBytes, long discardedBytes) {}
+      StreamUsage journal,
+      StreamUsage archive,
+      long snapshotBytes,
+      long discardedBytes,
+      boolean hasLongLivedRecords) {}
 
   private final StoreContext context;
 
   private final ManifestFiles manifestFiles;
   private final long idleWriteOffset;
   private final Victims emptiedFiles;
+  private final ScrubProgress scrubProgress;
   private final long discardedBytes;
   private final Consumer<Result> onComplete;
   private final long startOffset;
@@ -38,6 +44,7 @@ final class Checkpointer {
   private final StreamUsage archiveUsage;
 
   private long snapshotBytes;
+  private boolean hasLongLivedRecords;
 
   /**
    * Starts the checkpoint at the journal's end.
@@ -52,8 +59,10 @@ final class Checkpointer {
       long idleWriteOffset,
       Victims emptiedFiles,
       long archiveOffset,
+      ScrubProgress scrubProgress,
       Consumer<Result> onComplete) {
     this.emptiedFiles = emptiedFiles;
+    this.scrubProgress = scrubProgress;
     discardedBytes = context.table().getDiscardedBytes();
     this.context = context;
 
@@ -91,6 +100,10 @@ final class Checkpointer {
     int initialEntryBytes = entries.writerIndex();
     context.writer().writeSnapshot(log);
     snapshotBytes += entries.writerIndex() - initialEntryBytes;
+    hasLongLivedRecords =
+        hasLongLivedRecords
+            || (log.getExtentCount() > 0
+                && !context.table().isShortLived(log, context.loop().getNanoTime()));
     for (int position = 0; position < log.getExtentCount(); position++) {
       Extent extent = log.getExtent(position);
       getUsage(extent).addExtent(extent);
@@ -122,7 +135,8 @@ final class Checkpointer {
   }
 
   private void writeManifest() {
-    manifestFiles.writeCheckpoint(createCheckpoint(), context.latch(), this::releaseFiles);
+    manifestFiles.writeCheckpoint(
+        createCheckpoint(), scrubProgress, context.latch(), this::releaseFiles);
   }
 
   private Manifest.Checkpoint createCheckpoint() {
@@ -138,6 +152,7 @@ final class Checkpointer {
     Arrays.stream(emptiedFiles.fileNumbers()).filter(stream::hasFile).forEach(stream::releaseFile);
     journalUsage.releaseUnreferencedFiles();
     archiveUsage.releaseUnreferencedFiles();
-    onComplete.accept(new Result(journalUsage, archiveUsage, snapshotBytes, discardedBytes));
+    onComplete.accept(
+        new Result(journalUsage, archiveUsage, snapshotBytes, discardedBytes, hasLongLivedRecords));
   }
 }

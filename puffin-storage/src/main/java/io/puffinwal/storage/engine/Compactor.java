@@ -123,7 +123,8 @@ final class Compactor {
         policy.computeTargetBytes(
             checkpoint.journal().getGarbageBytes() + checkpoint.archive().getGarbageBytes(),
             checkpoint.journal().getLiveBytes() + checkpoint.archive().getLiveBytes(),
-            usedBytes);
+            usedBytes,
+            !checkpoint.hasLongLivedRecords());
     if (targetBytes == 0) {
       Victims sparseFiles =
           checkpoint
@@ -171,13 +172,15 @@ final class Compactor {
       candidates.add(checkpoint.journal().selectRange(share, targetBytes, maxLiveBytes));
     }
     // A pass visits every log and needs a checkpoint, so a small one is not free even if it moves
-    // nothing.
+    // nothing. That checkpoint is also new garbage, so emptying only the last one gains nothing.
     double fixedCostBytes = getMinGainBytes() + targetBytes / 4.0;
     return candidates.stream()
         .filter(victims -> victims.garbageBytes() >= getMinGainBytes())
         .max(
             Comparator.comparingDouble(
-                victims -> victims.garbageBytes() / (victims.liveBytes() + fixedCostBytes)))
+                victims ->
+                    (victims.garbageBytes() - checkpoint.snapshotBytes())
+                        / (victims.liveBytes() + fixedCostBytes)))
         .orElse(Victims.NONE);
   }
 

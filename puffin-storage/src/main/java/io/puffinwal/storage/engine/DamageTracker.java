@@ -66,6 +66,8 @@ final class DamageTracker implements DamageHandler {
 
   @Override
   public void handleReadable(IndexedLog log) {
+    // The read error may have prevented a measurement.
+    table.clippedExtents.addFirstExtent(log);
     recordChange(log);
   }
 

@@ -55,6 +55,21 @@ public final class DataDirectory {
     }
   }
 
+  /**
+   * Returns how many data files a store with {@code settings} may keep open. Formatting has fixed
+   * their size, and a directory may exceed a capacity that was lowered since.
+   */
+  public static long countMaxFiles(Path directory, StoreSettings settings) throws IOException {
+    if (!isFormatted(directory)) {
+      return settings.capacityBytes() / settings.fileBytes();
+    }
+    try (FileDisk disk = FileDisk.openReadOnly(directory)) {
+      int fileBytes = new ManifestFiles(new RetryingReader(disk)).getManifest().fileBytes();
+      long totalBytes = disk.listFiles().values().stream().mapToLong(Long::longValue).sum();
+      return Math.max(settings.capacityBytes(), totalBytes) / fileBytes;
+    }
+  }
+
   /** Returns the value of {@link JournalStore#getNodeMetadata} without replaying the journal. */
   public static byte[] readNodeMetadata(Path directory) throws IOException {
     try (FileDisk disk = FileDisk.openReadOnly(directory)) {

@@ -23,8 +23,8 @@ record ExtentReader(
     boolean isCacheAllowed,
     @Nullable PageBuffer readAhead) {
 
-  ExtentReader(Disk disk, Streams streams) {
-    this(disk, streams, new BufferPool(), true, null);
+  ExtentReader(Disk disk, Streams streams, long heapBytes) {
+    this(disk, streams, new BufferPool(heapBytes), true, null);
   }
 
   ExtentReader withoutCache() {

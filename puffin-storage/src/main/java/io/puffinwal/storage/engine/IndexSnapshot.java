@@ -29,6 +29,12 @@ final class IndexSnapshot {
       this.extent = extent;
     }
 
+    /** A clipped child has the mean of its whole chunk, but a root's size is measured. */
+    long estimateRecordBytes() {
+      return Math.min(
+          extent.getRecordBytes(), parent == null ? Long.MAX_VALUE : parent.estimateRecordBytes());
+    }
+
     /** Nodes are immutable, so all ancestors are replaced too. */
     void markReplaced() {
       for (Entry entry = this; entry != null && !entry.isReplaced; entry = entry.parent) {

@@ -1,5 +1,6 @@
 package io.puffinwal.storage.engine;
 
+import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.engine.IndexSnapshot.Entry;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.StreamRanges;
@@ -17,6 +18,11 @@ final class IndexWalk {
   private static final int NODE_COST_BYTES = 4096;
 
   private static final int CHUNK_COST_BYTES = 128;
+
+  /** The heap of an entry outside the ranges, which is kept until the walk's outcome is applied. */
+  private static final int ENTRY_COST_BYTES = 96;
+
+  private static final int SNAPSHOT_COST_BYTES = 256;
 
   enum Purpose {
     /** No chunk is loaded. */
@@ -41,6 +47,11 @@ final class IndexWalk {
     this.purpose = purpose;
   }
 
+  /** Returns {@code maxBytes}, or less if the heap is small. */
+  static long limitBudget(long maxBytes, StoreSettings settings) {
+    return Math.min(maxBytes, settings.heapBytes() / 192);
+  }
+
   boolean isFull() {
     return costBytes >= budgetBytes;
   }
@@ -57,7 +68,8 @@ final class IndexWalk {
     for (int position = log.findPosition(startIndex); position < log.getExtentCount(); position++) {
       if (ranges.overlaps(log.getExtent(position))) {
         snapshots.add(new IndexSnapshot(log, startIndex));
-        snapshots.getLast().roots.forEach(this::addEntry);
+        addEntries(snapshots.getLast().roots);
+        costBytes += SNAPSHOT_COST_BYTES;
         return true;
       }
     }
@@ -93,8 +105,8 @@ final class IndexWalk {
     entry.children = new ArrayList<>(children.size());
     for (Extent child : children) {
       entry.children.add(new Entry(snapshot, entry, child));
-      addEntry(entry.children.getLast());
     }
+    addEntries(entry.children);
     // Journal files are released by the roots' spans, so no journal node may keep spanning them.
     if (purpose == Purpose.EMPTY_RANGES
         && !children.isEmpty()
@@ -108,6 +120,13 @@ final class IndexWalk {
     long recordBytes = ranges.estimateRecordBytes(node);
     double share = (double) recordBytes / node.getRecordBytes();
     return recordBytes + (long) (share * node.estimateChunkCount() * CHUNK_COST_BYTES);
+  }
+
+  /** The others are charged last, so that they never keep a walk from its first entry. */
+  private void addEntries(List<Entry> entries) {
+    int initialCount = frontier.size();
+    entries.forEach(this::addEntry);
+    costBytes += (long) ENTRY_COST_BYTES * (entries.size() - (frontier.size() - initialCount));
   }
 
   private void addEntry(Entry entry) {

@@ -45,6 +45,12 @@ final class IndexedLog extends ExtentList implements StoredLog {
 
   long discardedBytes;
 
+  // For ClippedExtentQueue. The range is absent while its end is 0.
+  boolean isFirstExtentClipped;
+
+  long clippedStartIndex;
+  long clippedEndIndex;
+
   // For RetentionEstimator.
   long lastTrimNanos;
 

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,6 @@ public final class JournalStore implements LogStore, AutoCloseable {
   private final Maintenance maintenance;
   private final Map<SchedulingGroup, ReadBatcher> readsByGroup =
       new EnumMap<>(SchedulingGroup.class);
-  private final ReadBatcher uncachedReads;
   private final DamageTracker damage;
   private final ReadRetrier retrier;
   private final RangeMeasurer measurer;
@@ -86,19 +86,20 @@ public final class JournalStore implements LogStore, AutoCloseable {
             journal,
             writer,
             damage,
-            new ExtentReader(disk, streams),
-            new TaskRunner(loop, disk, latch));
+            new ExtentReader(disk, streams, settings.heapBytes()),
+            new TaskRunner(loop, disk, latch, settings.heapBytes()));
     policy = new SpacePolicy(settings, streams.pool());
     volumeMonitor = new VolumeMonitor(context, disk, policy);
     for (SchedulingGroup group : SchedulingGroup.values()) {
       readsByGroup.put(group, new ReadBatcher(context, context.reader(), group));
     }
-    uncachedReads =
+    ReadBatcher uncachedReads =
         new ReadBatcher(context, context.reader().withoutCache(), SchedulingGroup.MAINTENANCE);
     retrier = new ReadRetrier(context, uncachedReads);
     measurer = new RangeMeasurer(context);
     fileMonitor = new FileMonitor(context, disk, uncachedReads, recovery, this::rewriteState);
-    maintenance = new Maintenance(context, recovery.manifestFiles(), policy, fileMonitor);
+    maintenance =
+        new Maintenance(context, recovery.manifestFiles(), policy, fileMonitor, uncachedReads);
   }
 
   /**
@@ -220,7 +221,6 @@ public final class JournalStore implements LogStore, AutoCloseable {
     }
     journal.finishWrites(1);
     maintenance.startTimer();
-    new Scrubber(context, uncachedReads, maintenance::requestCheckpoint).scheduleCycle();
     fileMonitor.startMonitoring();
   }
 
@@ -297,6 +297,30 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public void readReservedRecords(
+      StoredLog log,
+      long startIndexInclusive,
+      long endIndexExclusive,
+      int maxBytes,
+      int reservedBytes,
+      SchedulingGroup group,
+      RequestScope scope,
+      Consumer<RecordBatch> callback,
+      IntConsumer onShortfall) {
+    Objects.requireNonNull(readsByGroup.get(group))
+        .submitRead(
+            new ReadBatcher.Request(
+                (IndexedLog) log,
+                startIndexInclusive,
+                endIndexExclusive,
+                maxBytes,
+                reservedBytes,
+                scope,
+                (records, _) -> callback.accept(records),
+                onShortfall));
+  }
+
+  @Override
   public void measureRecords(
       StoredLog log,
       long startIndexInclusive,
@@ -311,7 +335,12 @@ public final class JournalStore implements LogStore, AutoCloseable {
   public ReadCost estimateRead(
       StoredLog log, long startIndexInclusive, long endIndexExclusive, int maxBytes) {
     return new RecordRead(
-            context.reader(), (IndexedLog) log, startIndexInclusive, endIndexExclusive, maxBytes)
+            context.reader(),
+            (IndexedLog) log,
+            startIndexInclusive,
+            endIndexExclusive,
+            maxBytes,
+            RecordRead.NO_RESERVATION)
         .getCost();
   }
 

@@ -43,7 +43,10 @@ final class LivenessScan extends IndexSweep {
 
   @Override
   IndexWalk createWalk() {
-    return new IndexWalk(ranges, TASK_COST_BYTES, IndexWalk.Purpose.MEASURE);
+    return new IndexWalk(
+        ranges,
+        IndexWalk.limitBudget(TASK_COST_BYTES, context.settings()),
+        IndexWalk.Purpose.MEASURE);
   }
 
   @Override
@@ -55,7 +58,7 @@ final class LivenessScan extends IndexSweep {
           number++) {
         int position = Arrays.binarySearch(fileNumbers, number);
         if (position >= 0) {
-          liveBytes[position] += chunk.getRecordBytes();
+          liveBytes[position] += entry.estimateRecordBytes();
         }
       }
     }

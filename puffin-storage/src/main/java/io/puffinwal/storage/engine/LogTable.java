@@ -14,6 +14,7 @@ final class LogTable {
   private final List<IndexedLog> logs = new ArrayList<>();
 
   final LiveRowTable liveRows = new LiveRowTable();
+  final ClippedExtentQueue clippedExtents = new ClippedExtentQueue();
 
   /** The lowest journal offset from which records have moved since the last checkpoint began. */
   long minRelocatedOffset = Long.MAX_VALUE;
@@ -58,6 +59,11 @@ final class LogTable {
     return new ArrayList<>(logs);
   }
 
+  /** See {@link RetentionEstimator#isShortLived}. */
+  boolean isShortLived(IndexedLog log, long nowNanos) {
+    return retention != null && retention.isShortLived(log, nowNanos);
+  }
+
   /** Like {@link #listLogs}, but omits metadata logs and most logs with short-lived records. */
   List<IndexedLog> listPossiblyLongLivedLogs(long nowNanos) {
     List<IndexedLog> selectedLogs = new ArrayList<>();
@@ -88,6 +94,11 @@ final class LogTable {
     long lowOffset = Math.min(journalEndOffset, log.findLowOffset(StreamId.JOURNAL));
     lowOffsetBySlot.set(log.slot, lowOffset);
     return lowOffset;
+  }
+
+  /** Returns a number above that of every log. */
+  long getNextLogNumber() {
+    return nextLogNumber;
   }
 
   /** Ensures that {@link #assignLogNumber} never assigns {@code logNumber}. */
@@ -127,6 +138,7 @@ final class LogTable {
     columns.forEach(column -> column.size(logs.size()));
     liveRows.releaseRow(log);
     log.slot = IndexedLog.REMOVED;
+    clippedExtents.handleRemoval(logs.size());
   }
 
   /** Sets the state and discards the records outside it. */
@@ -144,7 +156,11 @@ final class LogTable {
   private void trimRecords(IndexedLog log, long trimIndex) {
     long storedCount = log.getStoredEndIndex() - log.getStoredStartIndex();
     long trimmedCount = Math.min(storedCount, trimIndex - log.getStoredStartIndex());
+    boolean isClipped = log.isInsideExtent(trimIndex);
     long trimmedBytes = removeRecords(log, 0, trimIndex);
+    if (isClipped) {
+      clippedExtents.addFirstExtent(log);
+    }
     if (retention != null) {
       retention.recordTrim(log, storedCount, trimmedCount, trimmedBytes);
       shortLivedUntilNanosBySlot.set(
@@ -157,6 +173,13 @@ final class LogTable {
 
   /** The records of {@code extent} must equal those that it replaces. */
   void putExtent(IndexedLog log, Extent extent) {
+    clippedExtents.addSplitExtent(log, extent.firstIndex());
+    clippedExtents.addSplitExtent(log, extent.endIndex());
+    putRelocatedExtent(log, extent);
+  }
+
+  /** Like {@link #putExtent}, for one of several extents that together replace whole extents. */
+  void putRelocatedExtent(IndexedLog log, Extent extent) {
     liveBytes += extent.getRecordBytes();
     log.unfoldedCount++;
     long replacedBytes = log.putExtent(extent);
@@ -169,6 +192,8 @@ final class LogTable {
 
   /** Discards records whose indexes may be written again. */
   void discardRecords(IndexedLog log, long startIndex, long endIndex) {
+    clippedExtents.addSplitExtent(log, startIndex);
+    clippedExtents.addSplitExtent(log, endIndex);
     if (removeRecords(log, startIndex, endIndex) > 0) {
       log.rewriteCount++;
     }
@@ -183,6 +208,15 @@ final class LogTable {
       log.clearUnreadable(startIndex, endIndex);
     }
     return removedBytes;
+  }
+
+  /** Replaces the extent at {@code position} with one of the same records and a measured size. */
+  void correctExtent(IndexedLog log, int position, Extent extent) {
+    long removedBytes = log.getExtent(position).getRecordBytes() - extent.getRecordBytes();
+    log.replaceExtents(position, position + 1, extent);
+    liveBytes -= removedBytes;
+    discardedBytes += Math.max(0, removedBytes);
+    log.discardedBytes = Math.max(0, log.discardedBytes + removedBytes);
   }
 
   /** Accounts for a change of the size estimate. */

@@ -34,18 +34,23 @@ final class LogUpdater {
   /** A smaller store holds little history and compacts often, which has to read every node. */
   private static final long MIN_SPARSE_CAPACITY_BYTES = 4L << 30;
 
+  /** With less heap per log, all logs fold as sparse ones: a normal root takes 2 KiB and more. */
+  private static final long MIN_HEAP_BYTES_PER_LOG = 8 << 10;
+
   private final LogTable table;
   private final Streams streams;
   private final JournalWriter journal;
   private final NodeWriter nodeWriter = new NodeWriter(StreamId.JOURNAL, this::openJournal);
   private final int fanout;
   private final boolean foldsSparseLogs;
+  private final long maxNormalLogCount;
 
   LogUpdater(LogTable table, Streams streams, JournalWriter journal, StoreSettings settings) {
     this.table = table;
     this.streams = streams;
     this.journal = journal;
     fanout = settings.indexFanout();
+    maxNormalLogCount = settings.heapBytes() / MIN_HEAP_BYTES_PER_LOG;
     foldsSparseLogs =
         fanout > SPARSE_FANOUT && settings.capacityBytes() >= MIN_SPARSE_CAPACITY_BYTES;
   }
@@ -120,6 +125,13 @@ final class LogUpdater {
   void foldIndex(IndexedLog log) {
     int chunkFanout = selectFanout(log);
     foldIndex(log, chunkFanout, chunkFanout < fanout ? IDLE_FANOUT : fanout);
+    if (isHeapShort()) {
+      log.trimCapacity();
+    }
+  }
+
+  private boolean isHeapShort() {
+    return table.getLogCount() > maxNormalLogCount;
   }
 
   /** Minimizes the memory of a log that is not being written. */
@@ -131,6 +143,9 @@ final class LogUpdater {
   }
 
   private int selectFanout(IndexedLog log) {
+    if (isHeapShort()) {
+      return Math.min(fanout, SPARSE_FANOUT);
+    }
     int count = log.getExtentCount();
     if (!foldsSparseLogs || count < SPARSE_FANOUT) {
       return fanout;

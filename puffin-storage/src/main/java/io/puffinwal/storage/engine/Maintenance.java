@@ -5,7 +5,10 @@ import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.FilePool;
 import org.jspecify.annotations.Nullable;
 
-/** Starts checkpoints and compaction and sorting passes, and prepares and deletes files. */
+/**
+ * Starts checkpoints, the scrub, size corrections, and compaction and sorting passes, and prepares
+ * and deletes files.
+ */
 final class Maintenance {
   private static final long TICK_NANOS = 100_000_000;
 
@@ -17,6 +20,9 @@ final class Maintenance {
 
   /** With small records, the time and memory of a restart follow the writes, not the bytes. */
   private static final long MAX_REPLAYED_WRITE_COUNT = 2_000_000;
+
+  /** A replay cannot fold, so each write takes up to 48 bytes: an eighth of the heap in all. */
+  private static final long HEAP_BYTES_PER_REPLAYED_WRITE = 8 * 48;
 
   /**
    * Replicas receive the same writes, so equal limits would make them checkpoint together, which no
@@ -32,6 +38,8 @@ final class Maintenance {
   private final RunSorter sorter;
   private final SpacePolicy policy;
   private final PrefixReclaimer reclaimer;
+  private final SizeCorrector corrector;
+  private final Scrubber scrubber;
 
   private final DataStream journalStream;
   private final long initialJournalOffset;
@@ -69,7 +77,8 @@ final class Maintenance {
       StoreContext context,
       ManifestFiles manifestFiles,
       SpacePolicy policy,
-      FileMonitor fileMonitor) {
+      FileMonitor fileMonitor,
+      ReadBatcher uncachedReads) {
     this.fileMonitor = fileMonitor;
 
     this.context = context;
@@ -78,6 +87,8 @@ final class Maintenance {
     compactor = new Compactor(context, policy);
     sorter = new RunSorter(context, policy);
     reclaimer = new PrefixReclaimer(context, manifestFiles);
+    corrector = new SizeCorrector(context, policy);
+    scrubber = new Scrubber(context, uncachedReads, this::requestCheckpoint);
 
     journalStream = context.streams().journal();
     initialJournalOffset = journalStream.getEndOffset();
@@ -89,6 +100,8 @@ final class Maintenance {
 
   void startTimer() {
     sorter.startObserving();
+    scrubber.resumeFrom(manifestFiles.getManifest().scrubProgress());
+    context.table().listLogs().forEach(corrector::addRecoveredLog);
     long intervalNanos = context.settings().checkpointInterval().toNanos();
     intervalStartNanos =
         context.loop().getNanoTime() - (long) ((1 - drawLimitShare()) * intervalNanos);
@@ -120,6 +133,7 @@ final class Maintenance {
       startCheckpoint();
     }
     reclaimer.startDueSweep();
+    corrector.startDueBatch();
     startDuePass();
   }
 
@@ -129,13 +143,19 @@ final class Maintenance {
     long discardedBytes = context.table().getDiscardedBytes() - checkpointDiscardedBytes;
     return context.journal().getWriteOffset() - checkpointWriteOffset >= limitBytes
         || context.journal().getWriteCount() - checkpointWriteCount
-            >= limitShare * Math.max(MAX_REPLAYED_WRITE_COUNT, 8L * context.table().getLogCount())
+            >= limitShare * getMaxReplayedWriteCount()
         || getArchivedBytes() >= limitBytes
         || discardedBytes
             >= (usedBytes >= policy.getSoftLimitBytes()
-                ? context.settings().fileBytes()
+                ? policy.getMinCheckpointBytes()
                 : limitBytes)
         || (isFull() && !wasFullAtCheckpoint);
+  }
+
+  private long getMaxReplayedWriteCount() {
+    return Math.min(
+        Math.max(MAX_REPLAYED_WRITE_COUNT, 8L * context.table().getLogCount()),
+        context.settings().heapBytes() / HEAP_BYTES_PER_REPLAYED_WRITE);
   }
 
   /** Returns the size of the relocations whose sources only the next checkpoint can release. */
@@ -192,6 +212,7 @@ final class Maintenance {
             isCompacting || isSorting
                 ? passArchiveOffset
                 : context.streams().archive().getEndOffset(),
+            scrubber.getProgress(),
             result -> {
               if (!emptiedFiles.isEmpty()) {
                 compactor.handleRelease();
@@ -207,6 +228,8 @@ final class Maintenance {
     isCheckpointing = false;
     reclaimer.handleCheckpointEnd();
     policy.setSnapshotBytes(result.snapshotBytes());
+    // A checkpoint that counted its own bytes could make the next one due.
+    checkpointWriteOffset += result.snapshotBytes();
     startDuePass();
     // A large trim that followed its log's snapshot need not wait for a group commit or a tick.
     startDueWork();

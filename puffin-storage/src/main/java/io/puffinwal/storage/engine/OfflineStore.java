@@ -38,7 +38,7 @@ public final class OfflineStore implements AutoCloseable {
 
     Streams streams = recovery.openStreams(disk, new FailureLatch(_ -> {}), 0);
     damage = new DamageTracker(recovery.table(), streams.pool());
-    reader = new ExtentReader(disk, streams);
+    reader = new ExtentReader(disk, streams, Runtime.getRuntime().maxMemory());
     if (recovery.manifestFiles().isRebuilt()) {
       addProblem("Both manifest copies are damaged or missing");
     } else if (recovery.manifestFiles().getIntactCopyCount() == 1) {
@@ -100,7 +100,8 @@ public final class OfflineStore implements AutoCloseable {
    */
   public RecordBatch readRecords(StoredLog log, long startIndex) {
     RecordRead read =
-        new RecordRead(reader, (IndexedLog) log, startIndex, Long.MAX_VALUE, READ_BYTES);
+        new RecordRead(
+            reader, (IndexedLog) log, startIndex, Long.MAX_VALUE, READ_BYTES, READ_BYTES);
     RecordRead.performReads(List.of(read), reader);
     RecordBatch records = read.takeRecords(new ProblemRecorder()).copy();
     read.releaseRecords();

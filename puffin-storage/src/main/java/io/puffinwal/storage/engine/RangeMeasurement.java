@@ -25,6 +25,9 @@ final class RangeMeasurement implements ChunkVerifier.Visitor {
   private final int rewriteCount;
   private final List<Extent> rootExtents = new ArrayList<>();
   private long recordBytes;
+  private long lowOffset = Long.MAX_VALUE;
+  private long loadedBytes;
+  private int loadCount;
 
   RangeMeasurement(IndexedLog log, long startIndex, long endIndex, MeasurementPrecision precision) {
     this.log = log;
@@ -44,6 +47,24 @@ final class RangeMeasurement implements ChunkVerifier.Visitor {
   /** Returns the encoded size of the records, without those of the {@link #findings}. */
   long getRecordBytes() {
     return recordBytes;
+  }
+
+  /** Returns the measured parts of the root's extents. */
+  List<Extent> getRootExtents() {
+    return rootExtents;
+  }
+
+  /** Returns an offset below which the records depend on no byte, if they are in one stream. */
+  long getLowOffset() {
+    return lowOffset;
+  }
+
+  long getLoadedBytes() {
+    return loadedBytes;
+  }
+
+  int getLoadCount() {
+    return loadCount;
   }
 
   /** As {@link RecordRead#isStale}. */
@@ -79,6 +100,7 @@ final class RangeMeasurement implements ChunkVerifier.Visitor {
         pendingLoads.add(new Load(this, extent));
       } else {
         recordBytes += extent.isWholeChunk() ? extent.length() : extent.getRecordBytes();
+        lowOffset = Math.min(lowOffset, extent.getLowOffset());
       }
     }
   }
@@ -95,6 +117,9 @@ final class RangeMeasurement implements ChunkVerifier.Visitor {
 
   private void acceptLoad(
       Extent extent, LoadedExtents loaded, int offset, ArrayDeque<Load> pendingLoads) {
+    loadCount++;
+    loadedBytes += extent.length();
+    lowOffset = Math.min(lowOffset, extent.offset());
     if (extent.isNode()) {
       addExtents(findings.decodeNode(log.getId(), extent, loaded, offset), pendingLoads);
     } else if (!findings.addIfUnreadable(extent, loaded, offset)) {

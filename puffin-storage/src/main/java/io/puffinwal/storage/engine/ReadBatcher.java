@@ -8,6 +8,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The queued disk reads of one scheduling group. Whenever the group gets a thread, one task takes
@@ -29,16 +31,37 @@ final class ReadBatcher {
     void acceptRecords(RecordBatch records, int diskRequestCount);
   }
 
-  /** The fields are as for {@link io.puffinwal.storage.LogStore#readRecords}. */
+  /**
+   * The fields are as for {@link io.puffinwal.storage.LogStore#readReservedRecords}.
+   *
+   * @param onShortfall null to repeat a read whose size was underestimated, at its real cost
+   */
   record Request(
       IndexedLog log,
       long startIndex,
       long endIndex,
       int maxBytes,
+      int reservedBytes,
       RequestScope scope,
-      Callback callback) {
+      Callback callback,
+      @Nullable IntConsumer onShortfall) {
+    Request(
+        IndexedLog log,
+        long startIndex,
+        long endIndex,
+        int maxBytes,
+        RequestScope scope,
+        Callback callback) {
+      this(log, startIndex, endIndex, maxBytes, RecordRead.NO_RESERVATION, scope, callback, null);
+    }
+
     Request(IndexedLog log, long startIndex, long endIndex, int maxBytes, Callback callback) {
       this(log, startIndex, endIndex, maxBytes, new RequestScope(), callback);
+    }
+
+    Request withReservedBytes(int sizeBytes) {
+      return new Request(
+          log, startIndex, endIndex, maxBytes, sizeBytes, scope, callback, onShortfall);
     }
   }
 
@@ -62,16 +85,31 @@ final class ReadBatcher {
       requests.add(request);
       requestThread();
     } else if (read.getCost().responseBytes() > MAX_INLINE_BYTES) {
-      runBatch(List.of(request), List.of(read), () -> {});
+      tasks.acquireMemoryThread(permit -> startMemoryRead(request, permit));
     } else {
       RecordRead.performReads(List.of(read), reader);
       deliverRecords(request, read);
     }
   }
 
+  private void startMemoryRead(Request request, AsyncSemaphore.Permit permit) {
+    RecordRead read = createRead(request);
+    if (read.getCost().diskRequestCount() == 0) {
+      runBatch(List.of(request), List.of(read), permit::release);
+    } else {
+      permit.release();
+      submitRead(request);
+    }
+  }
+
   private RecordRead createRead(Request request) {
     return new RecordRead(
-        reader, request.log(), request.startIndex(), request.endIndex(), request.maxBytes());
+        reader,
+        request.log(),
+        request.startIndex(),
+        request.endIndex(),
+        request.maxBytes(),
+        request.reservedBytes());
   }
 
   private void requestThread() {
@@ -134,9 +172,16 @@ final class ReadBatcher {
   }
 
   private void deliverRecords(Request request, RecordRead read) {
-    request
-        .callback()
-        .acceptRecords(read.takeRecords(context.damageHandler()), read.getDiskRequestCount());
+    IntConsumer onShortfall = request.onShortfall();
+    if (read.getRequiredBytes() == 0) {
+      request
+          .callback()
+          .acceptRecords(read.takeRecords(context.damageHandler()), read.getDiskRequestCount());
+    } else if (onShortfall != null) {
+      onShortfall.accept(read.getRequiredBytes());
+    } else {
+      submitRead(request.withReservedBytes(read.getRequiredBytes()));
+    }
     read.releaseRecords();
   }
 }

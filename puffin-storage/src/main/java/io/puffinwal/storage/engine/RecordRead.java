@@ -3,6 +3,7 @@ package io.puffinwal.storage.engine;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.storage.ReadCost;
 import io.puffinwal.storage.index.Extent;
@@ -15,12 +16,21 @@ import java.util.List;
  * One read of consecutive records. The event loop creates it from the index root. One thread then
  * alternates {@link #selectLoads} and {@link #acceptLoads}, which expand nodes and verify chunks,
  * and the loop takes the result.
+ *
+ * <p>The cost is an estimate from mean record sizes. A read whose records turn out to exceed what
+ * was reserved for it ends without a result, and states the {@link #getRequiredBytes}.
  */
 final class RecordRead implements ChunkVerifier.Visitor {
   /** Bounds one round, and the disk requests after which a read returns what it has. */
   private static final int MAX_CHUNK_COUNT = 256;
 
-  private static final int MAX_ROUND_BYTES = 8 << 20;
+  /** Bounds the loads of one round, for all reads of a task together. Holds the largest chunk. */
+  private static final int MAX_ROUND_BYTES = Limits.MAX_RECORD_BYTES + LogUpdater.MAX_CHUNK_BYTES;
+
+  /** The records may exceed twice their estimate by this much without a reservation. */
+  private static final int TOLERANCE_BYTES = 16 << 10;
+
+  static final int NO_RESERVATION = 0;
 
   private final IndexedLog log;
   private final long startIndex;
@@ -29,6 +39,9 @@ final class RecordRead implements ChunkVerifier.Visitor {
   private final ReadFindings findings = new ReadFindings();
   private final ByteBufAllocator allocator;
   private final ReadCost cost;
+  private final int maxBytes;
+  private final long allowedBytes;
+  private final int initialBufferBytes;
 
   /** Contiguous, and starts at {@link #nextIndex}. */
   private final ArrayDeque<Extent> pendingExtents = new ArrayDeque<>(4);
@@ -43,6 +56,8 @@ final class RecordRead implements ChunkVerifier.Visitor {
   private int verifiedEndOffset;
   private int verifiedBytes;
 
+  private int loadBytes;
+  private int requiredBytes;
   private long nextIndex;
   private long remainingBytes;
   private int diskRequestCount;
@@ -52,8 +67,16 @@ final class RecordRead implements ChunkVerifier.Visitor {
    * The range and size are as for {@link io.puffinwal.storage.LogStore#readRecords}.
    *
    * @param reader will perform the loads
+   * @param reservedBytes at least {@code maxBytes}, or {@link #NO_RESERVATION}
    */
-  RecordRead(ExtentReader reader, IndexedLog log, long startIndex, long endIndex, int maxBytes) {
+  RecordRead(
+      ExtentReader reader,
+      IndexedLog log,
+      long startIndex,
+      long endIndex,
+      int maxBytes,
+      int reservedBytes) {
+    this.maxBytes = maxBytes;
     this.log = log;
     this.startIndex = startIndex;
     rewriteCount = log.rewriteCount;
@@ -72,10 +95,17 @@ final class RecordRead implements ChunkVerifier.Visitor {
       pendingExtents.add(extent.clipTo(index, endIndex));
       index = extent.endIndex();
     }
-    cost = estimateCost(maxBytes);
+    ReadCost estimate = estimateCost();
+    initialBufferBytes = estimate.responseBytes();
+    long toleratedBytes = 2L * estimate.responseBytes() + TOLERANCE_BYTES;
+    allowedBytes = reservedBytes == NO_RESERVATION ? toleratedBytes : reservedBytes;
+    cost =
+        reservedBytes > toleratedBytes
+            ? new ReadCost(reservedBytes, estimate.diskRequestCount())
+            : estimate;
   }
 
-  private ReadCost estimateCost(int maxBytes) {
+  private ReadCost estimateCost() {
     long responseBytes = 0;
     long requestCount = 0;
     for (Extent extent : pendingExtents) {
@@ -101,6 +131,11 @@ final class RecordRead implements ChunkVerifier.Visitor {
     return cost;
   }
 
+  /** Returns the reservation with which the read must be repeated, or 0 if it has a result. */
+  int getRequiredBytes() {
+    return requiredBytes;
+  }
+
   int getDiskRequestCount() {
     return diskRequestCount;
   }
@@ -109,37 +144,58 @@ final class RecordRead implements ChunkVerifier.Visitor {
    * Completes {@code reads} together, so that their disk requests are merged and parallel. Blocks.
    */
   static void performReads(List<RecordRead> reads, ExtentReader reader) {
-    while (true) {
+    ArrayDeque<RecordRead> pendingReads = new ArrayDeque<>(reads.size());
+    reads.forEach(read -> read.enqueueUnlessComplete(pendingReads));
+    while (!pendingReads.isEmpty()) {
+      List<RecordRead> roundReads = new ArrayList<>();
       List<Extent> extents = new ArrayList<>();
-      for (RecordRead read : reads) {
-        extents.addAll(read.selectLoads());
-      }
-      if (extents.isEmpty()) {
-        return;
-      }
+      int roundBytes = 0;
+      do {
+        RecordRead read = pendingReads.remove();
+        roundReads.add(read);
+        extents.addAll(read.loads);
+        roundBytes += read.loadBytes;
+      } while (!pendingReads.isEmpty()
+          && roundBytes + pendingReads.getFirst().loadBytes <= MAX_ROUND_BYTES);
       LoadedExtents loaded = reader.loadExtents(extents);
       int offset = 0;
-      for (RecordRead read : reads) {
-        offset += read.acceptLoads(loaded, offset);
+      for (RecordRead read : roundReads) {
+        read.acceptLoads(loaded, offset);
+        offset += read.loadBytes;
+        read.enqueueUnlessComplete(pendingReads);
       }
       reader.releaseContent(loaded.content());
     }
   }
 
-  /** Returns the nodes among the next extents, or else those chunks. It is empty at the end. */
-  private List<Extent> selectLoads() {
+  private void enqueueUnlessComplete(ArrayDeque<RecordRead> pendingReads) {
+    selectLoads();
+    loadBytes = 0;
+    for (Extent extent : loads) {
+      loadBytes += extent.length();
+    }
+    if (!loads.isEmpty()) {
+      pendingReads.add(this);
+    }
+  }
+
+  /** Selects the nodes among the next extents, or else those chunks, and nothing at the end. */
+  private void selectLoads() {
     roundExtents.clear();
     isLimitReached |= diskRequestCount >= MAX_CHUNK_COUNT && nextIndex > startIndex;
     List<Extent> nodes = new ArrayList<>();
-    long maxBytes = Math.clamp(remainingBytes, 0, MAX_ROUND_BYTES);
+    long maxRecordBytes = Math.clamp(remainingBytes, 0, MAX_ROUND_BYTES);
     long recordBytes = 0;
+    long extentBytes = 0;
     long chunkCount = 0;
     while (!isLimitReached
         && !pendingExtents.isEmpty()
-        && recordBytes <= maxBytes
-        && chunkCount < MAX_CHUNK_COUNT) {
+        && recordBytes <= maxRecordBytes
+        && chunkCount < MAX_CHUNK_COUNT
+        && admitLoad(pendingExtents.getFirst(), recordBytes, extentBytes)) {
       Extent extent = pendingExtents.remove();
       roundExtents.add(extent);
+      extentBytes += extent.length();
       recordBytes += extent.getRecordBytes();
       chunkCount += extent.estimateChunkCount();
       if (extent.isNode()) {
@@ -147,25 +203,46 @@ final class RecordRead implements ChunkVerifier.Visitor {
       }
     }
     loads = nodes.isEmpty() ? roundExtents : nodes;
-    return loads;
   }
 
   /**
-   * Returns the length of this read's part of {@code loaded}, which starts at {@code startOffset}.
+   * Returns true if {@code extent} may follow the round's others, which have these sizes. A record
+   * that is larger than an ordinary chunk is loaded only if the read can return it.
    */
-  private int acceptLoads(LoadedExtents loaded, int startOffset) {
-    int length = 0;
+  private boolean admitLoad(Extent extent, long roundRecordBytes, long roundExtentBytes) {
+    boolean isLargeRecord =
+        extent.length() > LogUpdater.MAX_CHUNK_BYTES
+            && extent.getRecordCount() == 1
+            && extent.isWholeChunk();
+    if (roundExtents.isEmpty()) {
+      return !isLargeRecord || admitRecord(extent.length());
+    }
+    return roundExtentBytes + extent.length() <= MAX_ROUND_BYTES
+        && (!isLargeRecord || roundRecordBytes + extent.length() <= remainingBytes);
+  }
+
+  /** Returns true if the next record may be added to the result, and otherwise ends the read. */
+  private boolean admitRecord(int recordBytes) {
+    if (nextIndex > startIndex && recordBytes > remainingBytes) {
+      isLimitReached = true;
+    } else if (maxBytes - remainingBytes + recordBytes > allowedBytes) {
+      requiredBytes = Math.max(maxBytes, recordBytes);
+      isLimitReached = true;
+    }
+    return !isLimitReached;
+  }
+
+  /** This read's part of {@code loaded} starts at {@code startOffset}. */
+  private void acceptLoads(LoadedExtents loaded, int startOffset) {
     for (Extent extent : loads) {
-      length += extent.length();
       diskRequestCount +=
           extent.stream() == StreamId.ARCHIVE || extent.offset() < cachedOffset ? 1 : 0;
     }
-    if (!loads.isEmpty() && loads.getFirst().isNode()) {
-      expandNodes(loaded, startOffset + length);
+    if (loads.getFirst().isNode()) {
+      expandNodes(loaded, startOffset + loadBytes);
     } else {
       collectRecords(loaded, startOffset);
     }
-    return length;
   }
 
   private void expandNodes(LoadedExtents loaded, int endOffset) {
@@ -197,7 +274,7 @@ final class RecordRead implements ChunkVerifier.Visitor {
       }
       offset += chunk.length();
     }
-    isLimitReached |= !loads.isEmpty() && nextIndex < loads.getLast().endIndex();
+    isLimitReached |= nextIndex < loads.getLast().endIndex();
   }
 
   @Override
@@ -210,11 +287,11 @@ final class RecordRead implements ChunkVerifier.Visitor {
     if (index != nextIndex) {
       return true;
     }
-    if (index == startIndex) {
-      data = allocator.buffer(cost.responseBytes());
-    } else if (recordBytes > remainingBytes) {
-      isLimitReached = true;
+    if (!admitRecord(recordBytes)) {
       return false;
+    }
+    if (index == startIndex) {
+      data = allocator.buffer(Math.max(initialBufferBytes, recordBytes));
     }
     verifiedEndOffset = offset + recordBytes;
     verifiedBytes += recordBytes;

@@ -19,12 +19,15 @@ import io.puffinwal.storage.stream.StreamFiles;
 import io.puffinwal.storage.stream.StreamId;
 import io.puffinwal.storage.stream.Streams;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -67,23 +70,30 @@ record Recovery(
     }
     NodeMetadataFiles nodeMetadata = new NodeMetadataFiles(reader, manifestFiles);
     StreamFiles files = new StreamFiles(StreamId.JOURNAL, manifest.fileBytes(), fileSizes);
-    JournalScanner scanner = new JournalScanner(reader, files, manifest);
-    Replayer replayer = new Replayer();
-    JournalScanner.Result scan = scanner.replayEntries(replayer, List.of());
-    List<Gap> reportedGaps =
-        replayer.reportedGaps.stream()
-            .filter(gap -> gap.endOffset() > manifest.checkpoint().startOffset())
-            .toList();
-    if (!scan.gaps().containsAll(reportedGaps)) {
-      // A gap's batches may have reappeared, but the later ones continue a history without them.
-      replayer = new Replayer();
-      scan = scanner.replayEntries(replayer, reportedGaps);
+    Replay replay = replayJournal(reader, files, manifest);
+    boolean isCheckpointMissing = replay.isCheckpointMissing();
+    Optional<Manifest> olderCopy = manifestFiles.findDivergentCopy();
+    if (replay.scan().hasFormat1Batch() && olderCopy.isPresent()) {
+      // Format 1 marks no checkpoint, so the newer copy may come from a discarded history.
+      Replay olderReplay = replayJournal(reader, files, olderCopy.get());
+      if (!replay
+          .replayer()
+          .logsById
+          .keySet()
+          .containsAll(olderReplay.replayer().logsById.keySet())) {
+        isCheckpointMissing =
+            olderReplay.isCheckpointMissing() || !olderReplay.scan().gaps().isEmpty();
+        if (!isCheckpointMissing) {
+          manifestFiles.selectCopy(olderCopy.get());
+          replay = olderReplay;
+        }
+      }
     }
+    Replayer replayer = replay.replayer();
+    JournalScanner.Result scan = replay.scan();
     if (!scan.gaps().isEmpty()) {
       replayer.table.reserveLogNumber(scan.endOffset());
     }
-    boolean isCheckpointMissing =
-        isCheckpointMissing(manifest.checkpoint(), replayer.completedCheckpoints, scan);
     boolean hasLostState =
         !replayer.reportedGaps.containsAll(scan.gaps())
             || isCheckpointMissing
@@ -105,23 +115,46 @@ record Recovery(
         hasLostState);
   }
 
-  /**
-   * Returns true if the range of {@code checkpoint} is intact but lacks its completion entry. The
-   * manifest then comes from a diverged copy of the directory, and the replay may have started
-   * after some snapshots. The initial checkpoint and those of format 1 have no such entry.
-   */
-  private static boolean isCheckpointMissing(
-      Manifest.Checkpoint checkpoint,
-      List<Manifest.Checkpoint> completedCheckpoints,
-      JournalScanner.Result scan) {
-    return !checkpoint.equals(Manifest.Checkpoint.INITIAL)
-        && !scan.hasFormat1Batch()
-        && scan.gaps().stream().noneMatch(gap -> gap.startOffset() < checkpoint.endOffset())
-        && completedCheckpoints.stream()
-            .noneMatch(
-                completed ->
-                    completed.startOffset() == checkpoint.startOffset()
-                        && completed.archiveEndOffset() <= checkpoint.archiveEndOffset());
+  private static Replay replayJournal(RetryingReader reader, StreamFiles files, Manifest manifest)
+      throws IOException {
+    JournalScanner scanner = new JournalScanner(reader, files, manifest);
+    Replayer replayer = new Replayer();
+    JournalScanner.Result scan = scanner.replayEntries(replayer, List.of());
+    List<Gap> reportedGaps =
+        replayer.reportedGaps.stream()
+            .filter(gap -> gap.endOffset() > manifest.checkpoint().startOffset())
+            .toList();
+    if (!scan.gaps().containsAll(reportedGaps)) {
+      // A gap's batches may have reappeared, but the later ones continue a history without them.
+      replayer = new Replayer();
+      scan = scanner.replayEntries(replayer, reportedGaps);
+    }
+    return new Replay(manifest.checkpoint(), replayer, scan);
+  }
+
+  /** The outcome of a replay from {@code checkpoint}. */
+  private record Replay(
+      Manifest.Checkpoint checkpoint, Replayer replayer, JournalScanner.Result scan) {
+    /**
+     * Returns true if the range of the checkpoint is intact but does not hold it. The manifest then
+     * comes from a diverged copy of the directory, and the replay may have started after some
+     * snapshots. The initial checkpoint and those of format 1 have no completion entry.
+     */
+    boolean isCheckpointMissing() {
+      if (checkpoint.equals(Manifest.Checkpoint.INITIAL)
+          || scan.gaps().stream().anyMatch(gap -> gap.startOffset() < checkpoint.endOffset())) {
+        return false;
+      }
+      if (scan.hasFormat1Batch()) {
+        return !scan.hasCheckpointMark()
+            || (scan.gaps().isEmpty() && !replayer.undefinedLogNumbers.isEmpty());
+      }
+      return replayer.completedCheckpoints.stream()
+          .noneMatch(
+              completed ->
+                  completed.startOffset() == checkpoint.startOffset()
+                      && completed.archiveEndOffset() <= checkpoint.archiveEndOffset());
+    }
   }
 
   /** Returns true if the replay has read the whole file, or the checkpoint has its stamp. */
@@ -205,6 +238,10 @@ record Recovery(
     private final Map<QuorumLogId, IndexedLog> logsById = new HashMap<>();
     private final List<FileVerifier.Range> unreadableRanges = new ArrayList<>();
     private final List<Manifest.Checkpoint> completedCheckpoints = new ArrayList<>();
+
+    /** The logs that have had entries, but neither a snapshot nor a removal so far. */
+    private final LongSet undefinedLogNumbers = new LongOpenHashSet();
+
     private List<Gap> reportedGaps = List.of();
     private List<Fingerprint> fingerprints = List.of();
     private @Nullable Set<Long> verifiedStamps;
@@ -238,6 +275,8 @@ record Recovery(
       currentLog = logsByNumber.get(logNumber);
       if (currentLog != null) {
         table.setState(currentLog, state);
+      } else {
+        undefinedLogNumbers.add(logNumber);
       }
     }
 
@@ -281,6 +320,7 @@ record Recovery(
     @Override
     public void handleRemoval(long logNumber) {
       table.reserveLogNumber(logNumber);
+      undefinedLogNumbers.remove(logNumber);
       IndexedLog log = logsByNumber.remove(logNumber);
       if (log != null) {
         logsById.remove(log.getId());

@@ -89,8 +89,9 @@ final class Relocation extends IndexSweep {
 
   @Override
   IndexWalk createWalk() {
+    long maxBytes = Math.min(MAX_TASK_BYTES, context.settings().capacityBytes() / 32);
     return new IndexWalk(
-        ranges.get(), Math.min(MAX_TASK_BYTES, context.settings().capacityBytes() / 32), purpose);
+        ranges.get(), IndexWalk.limitBudget(maxBytes, context.settings()), purpose);
   }
 
   @Override
@@ -137,15 +138,33 @@ final class Relocation extends IndexSweep {
       table.minRelocatedOffset =
           Math.min(table.minRelocatedOffset, log.findLowOffset(StreamId.JOURNAL));
     }
-    for (Extent extent : snapshot.replacements) {
-      if (extent.endIndex() > log.getTrimIndex()) {
-        context.table().putExtent(log, extent.clipTo(log.getTrimIndex(), Long.MAX_VALUE));
-      }
-    }
+    putReplacements(snapshot);
     if (snapshot.nextIndex == IndexSnapshot.COMPLETE) {
       context.writer().foldIndex(log);
     }
     return true;
+  }
+
+  private void putReplacements(IndexSnapshot snapshot) {
+    IndexedLog log = snapshot.log;
+    LogTable table = context.table();
+    long initialLiveBytes = table.getLiveBytes();
+    long recordCount = 0;
+    for (Extent extent : snapshot.replacements) {
+      if (extent.endIndex() > log.getTrimIndex()) {
+        table.putRelocatedExtent(log, extent.clipTo(log.getTrimIndex(), Long.MAX_VALUE));
+        recordCount += extent.getRecordCount();
+      }
+    }
+    // Beyond rounding, a difference shows that a clipped child has replaced its measured parent.
+    long differenceBytes = Math.abs(table.getLiveBytes() - initialLiveBytes);
+    if (differenceBytes > 2 * recordCount) {
+      table.clippedExtents.addRange(
+          log,
+          snapshot.replacements.getFirst().firstIndex(),
+          snapshot.replacements.getLast().endIndex(),
+          differenceBytes);
+    }
   }
 
   @Override

@@ -98,9 +98,12 @@ final class SpacePolicy {
 
   /**
    * Returns the most that a pass may move, so that appends up to the hard limit leave room for it.
+   * Above that limit it is what {@link #getPassLimitBytes} reserves, less one file.
    */
   long getMaxPassBytes(long usedBytes) {
-    return Math.clamp(getCompactionLimitBytes() - usedBytes, fileBytes, getPassReserveBytes());
+    return Math.max(
+        fileBytes + getPassAllowanceBytes(usedBytes),
+        Math.min(getCompactionLimitBytes() - usedBytes, getPassReserveBytes()));
   }
 
   /**
@@ -110,7 +113,17 @@ final class SpacePolicy {
   long getPassLimitBytes(long usedBytes) {
     return Math.clamp(usedBytes, getCompactionLimitBytes(), getVolumeLimitBytes())
         + 2 * fileBytes
-        + snapshotBytes;
+        + getPassAllowanceBytes(usedBytes);
+  }
+
+  /**
+   * Index nodes can keep the files of a pass's checkpoint, so a pass that gains less than that
+   * raises the used space. Passes therefore grow with the excess over the capacity.
+   */
+  private long getPassAllowanceBytes(long usedBytes) {
+    long excessBytes =
+        Math.min(usedBytes - getMaxDataFileBytes(), getVolumeLimitBytes() - usedBytes);
+    return snapshotBytes + Math.clamp(excessBytes, 0, 8 * snapshotBytes);
   }
 
   /** Returns what the compaction limit would be without a configured capacity. */
@@ -133,6 +146,11 @@ final class SpacePolicy {
     return Math.max(settings.checkpointBytes() / 2, 8 * snapshotBytes);
   }
 
+  /** Returns the least change that justifies a checkpoint when space is short. */
+  long getMinCheckpointBytes() {
+    return Math.max(fileBytes, snapshotBytes);
+  }
+
   /** Returns how many bytes may be written or discarded before the next checkpoint. */
   long getCheckpointBytes(long usedBytes) {
     if (usedBytes < getNearlyFullBytes()) {
@@ -140,23 +158,30 @@ final class SpacePolicy {
       long amortizingBytes = Math.min(64 * snapshotBytes, getCapacityBytes() / 8);
       return Math.max(Math.max(settings.checkpointBytes(), 8 * snapshotBytes), amortizingBytes);
     }
-    long spareBytes = Math.max(fileBytes, getCompactionLimitBytes() - usedBytes);
+    long spareBytes = Math.max(getMinCheckpointBytes(), getCompactionLimitBytes() - usedBytes);
     return Math.min(spareBytes, Math.max(settings.checkpointBytes() / 4, 2 * snapshotBytes));
   }
 
   /**
    * Returns how much of {@code garbageBytes} the next pass should reclaim, which may be nothing.
+   *
+   * @param isTrimmedOnSchedule true if a pass would copy records that are about to be trimmed, so
+   *     that none starts merely to keep headroom
    */
-  long computeTargetBytes(long garbageBytes, long liveBytes, long usedBytes) {
+  long computeTargetBytes(
+      long garbageBytes, long liveBytes, long usedBytes, boolean isTrimmedOnSchedule) {
     if (usedBytes >= getNearlyFullBytes()) {
-      return Math.min(garbageBytes, getCapacityBytes() / 12);
+      return Math.min(garbageBytes, Math.max(getCapacityBytes() / 12, 4 * snapshotBytes));
     }
     long quarterBytes = getCapacityBytes() / 4;
     // Sorted records are garbage in the journal until its memory tier has passed them.
     long maxBytes = Math.max(MAX_TOLERATED_GARBAGE_BYTES, settings.cacheBytes());
     long boundBytes = liveBytes * 2 / 5 + Math.min(quarterBytes, maxBytes);
     long spareBytes = getSoftLimitBytes() - liveBytes;
-    long headroomBytes = Math.min(Math.min(quarterBytes, MAX_HEADROOM_BYTES), spareBytes * 2 / 3);
+    long headroomBytes =
+        isTrimmedOnSchedule
+            ? 0
+            : Math.min(Math.min(quarterBytes, MAX_HEADROOM_BYTES), spareBytes * 2 / 3);
     long toleratedBytes =
         Math.min(boundBytes, Math.max(usedBytes / 32 + fileBytes, spareBytes - headroomBytes));
     // The denser half of the garbage lies among records that are likely to be trimmed soon.

@@ -18,20 +18,38 @@ final class TaskRunner {
   /** The threads that no task may occupy while it can wait for the disk. */
   private static final int MEMORY_THREAD_COUNT = 4;
 
+  /** A task can hold more than 2 MiB of records on the heap, so a small heap runs fewer tasks. */
+  private static final long HEAP_BYTES_PER_THREAD = 32 << 20;
+
+  private static final int MIN_THREAD_COUNT = 6;
+
   private final EventLoop loop;
   private final Disk disk;
   private final FailureLatch latch;
   private final AsyncSemaphore threads;
+  private final AsyncSemaphore memoryThreads;
   private final AsyncSemaphore.Requester requester;
+  private final AsyncSemaphore.Requester memoryRequester;
   private final SchedulingGroup group;
 
   /** Creates a store's first runner, in the maintenance group. */
-  TaskRunner(EventLoop loop, Disk disk, FailureLatch latch) {
+  TaskRunner(EventLoop loop, Disk disk, FailureLatch latch, long heapBytes) {
     this(
         loop,
         disk,
         latch,
-        new AsyncSemaphore(loop, Disk.TASK_THREAD_COUNT - MEMORY_THREAD_COUNT),
+        new AsyncSemaphore(
+            loop,
+            Math.clamp(
+                heapBytes / HEAP_BYTES_PER_THREAD,
+                MIN_THREAD_COUNT,
+                Disk.TASK_THREAD_COUNT - MEMORY_THREAD_COUNT)),
+        new AsyncSemaphore(
+            loop,
+            Math.clamp(
+                heapBytes / HEAP_BYTES_PER_THREAD,
+                MEMORY_THREAD_COUNT,
+                2 * Disk.TASK_THREAD_COUNT)),
         SchedulingGroup.MAINTENANCE);
   }
 
@@ -40,18 +58,21 @@ final class TaskRunner {
       Disk disk,
       FailureLatch latch,
       AsyncSemaphore threads,
+      AsyncSemaphore memoryThreads,
       SchedulingGroup group) {
     this.loop = loop;
     this.disk = disk;
     this.latch = latch;
     this.threads = threads;
+    this.memoryThreads = memoryThreads;
     this.group = group;
+    memoryRequester = memoryThreads.createRequester();
     requester = threads.createRequester();
   }
 
   /** Returns another runner on the same threads. */
   TaskRunner createRunner(SchedulingGroup otherGroup) {
-    return new TaskRunner(loop, disk, latch, threads, otherGroup);
+    return new TaskRunner(loop, disk, latch, threads, memoryThreads, otherGroup);
   }
 
   /** {@code completion} runs on the event loop, unless the store has stopped by then. */
@@ -60,8 +81,8 @@ final class TaskRunner {
   }
 
   /**
-   * Runs {@code task} at once, and {@code onFinished} before its completion. The task must either
-   * never wait for the disk, or have a permit from {@link #acquireThread}.
+   * Runs {@code task} at once, and {@code onFinished} before its completion. The task must have a
+   * permit from {@link #acquireThread} or {@link #acquireMemoryThread}.
    */
   <T> void runTask(Runnable onFinished, Supplier<T> task, Consumer<T> completion) {
     disk.runTask(
@@ -75,6 +96,16 @@ final class TaskRunner {
                     completion.accept(result);
                   }
                 }));
+  }
+
+  /** For a task that never waits for the disk. {@code onAcquired} may run during this call. */
+  void acquireMemoryThread(Consumer<AsyncSemaphore.Permit> onAcquired) {
+    AsyncSemaphore.Permit permit = memoryThreads.tryAcquirePermit(group, 1);
+    if (permit != null) {
+      onAcquired.accept(permit);
+    } else {
+      memoryRequester.acquirePermit(group, 1, new RequestScope(), onAcquired);
+    }
   }
 
   void acquireThread(Consumer<AsyncSemaphore.Permit> onAcquired) {

@@ -9,7 +9,9 @@ import io.puffinwal.storage.stream.StreamId;
  *
  * @param detail at level 0, the number of the chunk's records that precede {@code firstIndex};
  *     above, the number of 4 KiB units between the lowest offset in the subtree and the node
- * @param meanRecordBytes mean encoded record size in the whole chunk or subtree, rounded up
+ * @param meanRecordBytes mean encoded record size in the whole chunk or subtree, rounded up. For a
+ *     clipped extent it is wrong until a measurement replaces it with that of the remaining
+ *     records.
  */
 public record Extent(
     long firstIndex,
@@ -67,6 +69,10 @@ public record Extent(
     long unitCount = Math.max(0, (offset >>> UNIT_SHIFT) - (lowOffset >>> UNIT_SHIFT));
     return new Extent(
         firstIndex, endIndex, stream, offset, length, level, unitCount, meanRecordBytes);
+  }
+
+  public Extent withMeanRecordBytes(int meanBytes) {
+    return new Extent(firstIndex, endIndex, stream, offset, length, level, detail, meanBytes);
   }
 
   /** Returns the offset after the last byte that the extent depends on. */

@@ -98,6 +98,11 @@ public class ExtentList {
     return low;
   }
 
+  /** Returns true if one extent covers both {@code index - 1} and {@code index}. */
+  public final boolean isInsideExtent(long index) {
+    return index < getStoredEndIndex() && getFirstIndex(findPosition(index)) < index;
+  }
+
   /** Returns the first index at or after {@code startIndex} that no extent covers. */
   public long findMissingIndex(long startIndex) {
     long index = startIndex;

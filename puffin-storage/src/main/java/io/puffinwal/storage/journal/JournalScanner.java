@@ -46,6 +46,7 @@ public final class JournalScanner {
    * @param startCount the highest that the manifest or any header has
    * @param suspectFiles the numbers of the files that overlap a gap or damaged data
    * @param hasFormat1Batch true if the replay includes a batch of format 1
+   * @param hasCheckpointMark true if it includes a batch with the mark of the manifest's checkpoint
    */
   public record Result(
       long endOffset,
@@ -55,7 +56,8 @@ public final class JournalScanner {
       int lastHeaderCrc,
       int startCount,
       LongSortedSet suspectFiles,
-      boolean hasFormat1Batch) {}
+      boolean hasFormat1Batch,
+      boolean hasCheckpointMark) {}
 
   private final Disk disk;
   private final StreamFiles files;
@@ -89,6 +91,7 @@ public final class JournalScanner {
     int startCount = manifest.start().count();
     boolean hasTornWrite = false;
     boolean hasFormat1Batch = false;
+    boolean hasCheckpointMark = false;
     BatchHeader lastHeader = null;
     for (BatchHeader header = findNextHeader(null); header != null; ) {
       boolean isDataIntact =
@@ -116,6 +119,7 @@ public final class JournalScanner {
         endOffset = appliedOffset;
         lastHeader = header;
         hasFormat1Batch |= header.startCount() == Format1.START_COUNT;
+        hasCheckpointMark |= header.mark().equals(checkpoint.mark());
       } else {
         endOffset = header.offset();
         hasTornWrite = !wasDurable;
@@ -141,7 +145,8 @@ public final class JournalScanner {
         lastHeaderCrc,
         startCount,
         suspectFiles,
-        hasFormat1Batch);
+        hasFormat1Batch,
+        hasCheckpointMark);
   }
 
   /**

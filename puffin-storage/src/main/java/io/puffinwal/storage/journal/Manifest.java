@@ -12,7 +12,7 @@ import java.util.UUID;
  * The identity of a data directory and the location of its last complete checkpoint.
  *
  * <pre>
- * checksum:u32 "PUFFNWAL" formatVersion:u32 fields zeros      (4096 bytes)
+ * checksum:u32 "PUFFNWAL" formatVersion:u32 fields scrubProgress zeros      (4096 bytes)
  * </pre>
  *
  * @param salt a secret that batch checksums include, so a payload cannot imitate a batch header
@@ -25,7 +25,8 @@ public record Manifest(
     long salt,
     Checkpoint checkpoint,
     Start start,
-    int formatVersion) {
+    int formatVersion,
+    ScrubProgress scrubProgress) {
   public static final int FORMAT_VERSION = 3;
   public static final int SIZE_BYTES = 4096;
   private static final long MAGIC = 0x505546464e57414cL;
@@ -78,7 +79,8 @@ public record Manifest(
         salt,
         checkpoint,
         new Start(0, 0),
-        FORMAT_VERSION);
+        FORMAT_VERSION,
+        ScrubProgress.INITIAL);
   }
 
   /** The manifest is intact, but has a format that this release cannot read. */
@@ -94,19 +96,41 @@ public record Manifest(
 
   public Manifest withCheckpoint(Checkpoint newCheckpoint) {
     return new Manifest(
-        clusterId, nodeId, fileBytes, blockBytes, salt, newCheckpoint, start, formatVersion);
+        clusterId,
+        nodeId,
+        fileBytes,
+        blockBytes,
+        salt,
+        newCheckpoint,
+        start,
+        formatVersion,
+        scrubProgress);
+  }
+
+  Manifest withScrubProgress(ScrubProgress progress) {
+    return new Manifest(
+        clusterId, nodeId, fileBytes, blockBytes, salt, checkpoint, start, formatVersion, progress);
   }
 
   /** Also migrates the manifest to the current format. */
   public Manifest withStart(Start newStart) {
     return new Manifest(
-        clusterId, nodeId, fileBytes, blockBytes, salt, checkpoint, newStart, FORMAT_VERSION);
+        clusterId,
+        nodeId,
+        fileBytes,
+        blockBytes,
+        salt,
+        checkpoint,
+        newStart,
+        FORMAT_VERSION,
+        scrubProgress);
   }
 
   public byte[] encode() {
     byte[] bytes = new byte[SIZE_BYTES];
     ByteBuf out = Unpooled.wrappedBuffer(bytes).writerIndex(CHECKSUM_BYTES);
     encodeFields(out.writeLong(MAGIC));
+    scrubProgress.encode(out);
     out.setInt(0, computeChecksum(out));
     return bytes;
   }
@@ -134,7 +158,7 @@ public record Manifest(
     if (in.readInt() != computeChecksum(in) || in.readLong() != MAGIC) {
       throw new MalformedDataException("Manifest fails its checksum");
     }
-    Manifest manifest = decodeFields(in);
+    Manifest manifest = decodeFields(in).withScrubProgress(ScrubProgress.decode(in));
     in.skipBytes(in.readableBytes());
     return manifest;
   }
@@ -153,7 +177,8 @@ public record Manifest(
             in.readLong(),
             Checkpoint.decode(in),
             new Start(Wire.readVarInt(in), Wire.readVarLong(in)),
-            formatVersion);
+            formatVersion,
+            ScrubProgress.INITIAL);
     if (manifest.fileBytes < StoreSettings.MIN_FILE_BYTES
         || Integer.bitCount(manifest.fileBytes) != 1) {
       throw new MalformedDataException("Invalid manifest: fileBytes=" + manifest.fileBytes);

@@ -10,6 +10,7 @@ import io.puffinwal.storage.stream.StreamId;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -108,6 +109,21 @@ public final class ManifestFiles {
     return manifest;
   }
 
+  /** Returns the other intact copy if it has the same start, but another checkpoint. */
+  public Optional<Manifest> findDivergentCopy() {
+    return files.getIntactValues().stream()
+        .filter(
+            copy ->
+                copy.start().count() == manifest.start().count()
+                    && !copy.checkpoint().equals(manifest.checkpoint()))
+        .findFirst();
+  }
+
+  /** Makes {@code copy} the manifest, which the next write then stores in both files. */
+  public void selectCopy(Manifest copy) {
+    manifest = copy;
+  }
+
   /** Returns the number of copies that were intact when the directory was opened. */
   public int getIntactCopyCount() {
     return files.getIntactValues().size();
@@ -126,10 +142,15 @@ public final class ManifestFiles {
     files.writeContent(manifest.encode(), latch, onDurable);
   }
 
-  /** Records {@code checkpoint} in both copies. */
+  /**
+   * Records {@code checkpoint} in both copies. It must include the findings of {@code progress}.
+   */
   public void writeCheckpoint(
-      Manifest.Checkpoint checkpoint, FailureLatch latch, Runnable onDurable) {
-    manifest = manifest.withCheckpoint(checkpoint);
+      Manifest.Checkpoint checkpoint,
+      ScrubProgress progress,
+      FailureLatch latch,
+      Runnable onDurable) {
+    manifest = manifest.withCheckpoint(checkpoint).withScrubProgress(progress);
     files.writeContent(manifest.encode(), latch, onDurable);
   }
 }

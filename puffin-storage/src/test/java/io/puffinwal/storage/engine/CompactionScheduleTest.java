@@ -27,8 +27,10 @@ class CompactionScheduleTest {
 
     assertThat(fixture.store.getStatistics().liveBytes())
         .isGreaterThan(SETTINGS.capacityBytes() * 2 / 5);
+    assertThat(fixture.store.getStatistics().usedBytes())
+        .isGreaterThan(SETTINGS.capacityBytes() * 2 / 3);
     // The write offset counts only the journal's bytes.
     assertThat(fixture.store.getStatistics().writtenBytes())
-        .isLessThan(fixture.store.getWriteOffset() * 125 / 100);
+        .isLessThan(fixture.store.getWriteOffset() * 105 / 100);
   }
 }

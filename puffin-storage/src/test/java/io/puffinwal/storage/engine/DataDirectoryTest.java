@@ -47,6 +47,14 @@ class DataDirectoryTest {
   }
 
   @Test
+  void countsTheFilesOfARaisedCapacityAtTheirFormattedSize() throws IOException {
+    DataDirectory.format(directory, CLUSTER_ID, "node-1", StoreSettings.createDefault(64 << 20));
+
+    assertThat(DataDirectory.countMaxFiles(directory, StoreSettings.createDefault(1 << 30)))
+        .isEqualTo(2048);
+  }
+
+  @Test
   void refusesASecondUserUntilTheFirstCloses() throws IOException {
     DataDirectory.format(directory, CLUSTER_ID, "node-1", SETTINGS);
 

@@ -3,11 +3,66 @@ package io.puffinwal.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.storage.StoreSettings;
+import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.index.StreamRanges;
+import io.puffinwal.storage.stream.StreamId;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class IndexMemoryTest {
   private final StoreFixture fixture =
       new StoreFixture(1, StoreSettings.createDefault(4L << 30), 1000);
+
+  @Test
+  void keepsRootsSmallIfTheLogsAreManyForTheHeap() {
+    StoreFixture small =
+        new StoreFixture(1, StoreSettings.createDefault(64 << 20).withHeapBytes(128 << 20), 0);
+    List<StoredLog> logs =
+        IntStream.range(0, 20_000)
+            .mapToObj(number -> small.store.createLog(TestRecords.createSegmentId(number)))
+            .toList();
+    IndexedLog log = (IndexedLog) logs.getFirst();
+
+    for (int count = 0; count < 1000; count++) {
+      small.appendRecords(log, 1);
+      assertThat(log.getExtentCount()).isLessThan(20);
+    }
+  }
+
+  @Test
+  void chargesAWalkForTheEntriesOutsideItsRanges() {
+    IndexedLog log = (IndexedLog) fixture.getOrCreateLog(1);
+    IntStream.range(0, 31).forEach(_ -> fixture.appendRecords(log, 1));
+    long offset = log.getExtent(0).offset();
+    IndexWalk walk =
+        new IndexWalk(
+            StreamRanges.ofRange(StreamId.JOURNAL, offset, offset + 1),
+            1 << 20,
+            IndexWalk.Purpose.MEASURE);
+
+    while (!walk.isFull()) {
+      walk.addLog(log, 0);
+    }
+
+    assertThat(walk.getSnapshots().size() * log.getExtentCount()).isLessThan((1 << 20) / 90);
+  }
+
+  @Test
+  void checkpointsBeforeAReplayWouldFillASmallHeap() {
+    StoreFixture small = new StoreFixture(1, fixture.settings.withHeapBytes(1 << 20), 0);
+    StoredLog log = small.getOrCreateLog(0);
+    for (int count = 0; count < 20_000; count++) {
+      small.appendRecords(log, 1);
+      if (count % 100 == 0) {
+        small.waitUntilDurable();
+      }
+    }
+
+    small.openStore();
+
+    assertThat(((IndexedLog) small.getOrCreateLog(0)).getExtentCount() * 48).isLessThan(1 << 18);
+  }
 
   @Test
   void foldsASparseLogAfter8ChunksAndADenseLogAfter32() {

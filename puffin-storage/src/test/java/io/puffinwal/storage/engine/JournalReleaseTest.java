@@ -96,7 +96,7 @@ class JournalReleaseTest {
 
   @Test
   void createsOnlyTheFilesThatTheWindowOfLiveRecordsNeeds() {
-    assertThat(measureFootprintPerWindowByte(() -> {})).isLessThan(1.5);
+    assertThat(measureFootprintPerWindowByte(() -> {})).isLessThan(1.25);
 
     assertThat(fixture.listFiles("archive-")).isEmpty();
     assertRecordsSurvivePowerLoss();
@@ -125,7 +125,7 @@ class JournalReleaseTest {
           fixture.appendRecords(fixture.getOrCreateLog(id), 1);
         };
 
-    assertThat(measureFootprintPerWindowByte(writePage)).isLessThan(1.75);
+    assertThat(measureFootprintPerWindowByte(writePage)).isLessThan(1.4);
 
     assertThat(fixture.listFiles("archive-")).isNotEmpty();
     assertRecordsSurvivePowerLoss();

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.Wire;
+import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.InspectionReport;
 import io.puffinwal.storage.disk.MemoryDisk;
 import io.puffinwal.storage.disk.RetryingReader;
@@ -106,6 +107,52 @@ class MigrationTest {
 
     assertThat(fixture.store.hasLostState()).isTrue();
     assertThat(inspectDisk().recordCount()).isEqualTo(RECORD_COUNT);
+  }
+
+  /** The discarded history's checkpoint lies after the snapshots of the real one. */
+  @ParameterizedTest
+  @CsvSource({"manifest-a", "manifest-b"})
+  void keepsAllLogsIfOneFormat1ManifestComesFromADiscardedHistory(String fileName)
+      throws IOException {
+    loadDirectory(1);
+    byte[] foreignManifest = appendForeignCheckpoint(0);
+    fixture.openStore();
+    Map<QuorumLogId, ReplicaState> expectedStates = fixture.getStates();
+    disk.replaceFile(fileName, foreignManifest);
+
+    assertThat(inspectDisk().logCount()).isEqualTo(expectedStates.size()).isPositive();
+    for (int incarnation = 10; incarnation < 12; incarnation++) {
+      fixture.openStore();
+      assertThat(fixture.store.hasLostState()).isFalse();
+      assertThat(fixture.getStates()).isEqualTo(expectedStates);
+      fixture.store.beginIncarnation(incarnation);
+      fixture.waitUntilDurable();
+    }
+  }
+
+  @Test
+  void losesStateIfBothFormat1ManifestsComeFromADiscardedHistory() throws IOException {
+    loadDirectory(1);
+    byte[] foreignManifest = appendForeignCheckpoint(1);
+    disk.replaceFile("manifest-a", foreignManifest);
+    disk.replaceFile("manifest-b", foreignManifest.clone());
+
+    fixture.openStore();
+
+    assertThat(fixture.store.hasLostState()).isTrue();
+  }
+
+  /** Appends a batch, and returns a manifest whose checkpoint is that batch. */
+  private byte[] appendForeignCheckpoint(int markDifference) throws IOException {
+    long incarnation = inspectDisk().mark().incarnation();
+    long offset = appendFormat1Removal(incarnation).getLong(8);
+    Manifest manifest = Manifest.decode(disk.getContent("manifest-a"));
+    DiskMark mark = new DiskMark(incarnation, inspectDisk().mark().offset() - markDifference);
+    return manifest
+        .withCheckpoint(
+            new Manifest.Checkpoint(
+                offset, offset + BLOCK_BYTES, manifest.checkpoint().archiveEndOffset(), mark))
+        .encode();
   }
 
   /** Writes a batch that removes log number 0 at the journal's end, and returns a view of it. */

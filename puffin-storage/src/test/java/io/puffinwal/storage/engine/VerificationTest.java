@@ -2,6 +2,7 @@ package io.puffinwal.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBufUtil;
 import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +48,49 @@ class VerificationTest {
     }
 
     assertThat(fixture.damagedLogIds).containsExactly(TestRecords.createSegmentId(LOG_COUNT - 1));
+  }
+
+  @Test
+  void scrubsANodeThatRestartsMoreOftenThanThePauseLasts() {
+    damageRecord(0, 3);
+
+    for (int startCount = 0; startCount < 11; startCount++) {
+      restartAndRun(Duration.ofSeconds(5));
+    }
+
+    assertThat(fixture.damagedLogIds).containsExactly(TestRecords.createSegmentId(0));
+  }
+
+  @Test
+  void continuesACycleAfterEachRestart() {
+    // At one disk request per record, the cycle takes 10 s.
+    StoreFixture large = new StoreFixture(1, fixture.settings.withCapacityBytes(64 << 20), 40);
+    StoredLog log = large.getOrCreateLog(0);
+    for (int count = 0; count < 80_000; count++) {
+      large.appendRecords(log, 1);
+      if (count % 100 == 0) {
+        large.waitUntilDurable();
+      }
+    }
+    large.appendRecords(log, 10);
+    large.waitUntilDurable();
+    large.damageBytes(
+        ByteBufUtil.getBytes(large.records.createBatch(log.getId(), 80_005, 80_006).data(), 4, 4));
+    large.loop.runFor(
+        large
+            .settings
+            .scrubInterval()
+            .minusSeconds(large.loop.getNanoTime() / 1_000_000_000)
+            .plusSeconds(3));
+    assertThat(large.damagedLogIds).isEmpty();
+
+    int startCount = 0;
+    for (; startCount < 8 && large.damagedLogIds.isEmpty(); startCount++) {
+      large.restartAfterPowerLoss();
+      large.loop.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(startCount).isBetween(2, 7);
   }
 
   @Test
