@@ -85,7 +85,11 @@ class RunawayLogIT extends CommandClusterFixture {
       waitForMetric("puffin_consumer_expired{consumer=\"warehouse\"} 1");
       assertThatThrownBy(() -> client.openConsumer("warehouse", "ledger/").get())
           .hasCauseInstanceOf(ConsumerExpiredException.class);
-      assertThat(runner.runSuccessfully("consumer list").stdout()).contains("warehouse");
+      var listing = runner.runCommand("consumer list").assertExitCode(1);
+      assertThat(listing.stdout()).containsPattern("warehouse +ledger/ +\\? +\\? +\\?");
+      assertThat(listing.stderr()).contains("expired");
+      assertThat(runner.runCommand("consumer drop warehouse").assertExitCode(2).stderr())
+          .contains("releases 0 truncated records");
       runner.runSuccessfully("consumer drop warehouse --yes");
       client.openConsumer("warehouse", "ledger/").get().close();
     }

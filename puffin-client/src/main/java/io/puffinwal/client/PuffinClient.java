@@ -165,13 +165,15 @@ public interface PuffinClient extends AutoCloseable {
    * Returns the cursor and the lag of a consumer in each of its logs, sorted by log name. Queries
    * each log.
    *
-   * @return the cursors; fails with {@link ConsumerNotFoundException} if it is not registered
+   * @return the cursors; fails with {@link ConsumerNotFoundException} if it is not registered, with
+   *     {@link ConsumerExpiredException} if it has expired, and with {@link
+   *     RequestRefusedException} unless this client may read its whole prefix
    */
   CompletableFuture<List<ConsumerCursor>> listConsumerCursors(String consumerName);
 
   /**
    * Like {@link #listConsumerCursors}, for all consumers whose prefix equals {@code logPrefix}.
-   * Queries each log only once.
+   * Queries each log only once. Expired consumers have no cursors, and are omitted.
    *
    * @throws UnsupportedOperationException only in an application's own implementation, such as a
    *     test double

@@ -6,6 +6,7 @@ import io.puffinwal.server.controller.ControllerSettings;
 import io.puffinwal.server.node.NodeSettings;
 import io.puffinwal.server.repair.RepairSettings;
 import io.puffinwal.server.replica.DeletedLogSettings;
+import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.runtime.NetworkProfile;
 import io.puffinwal.simulation.runtime.RandomSource;
@@ -27,7 +28,7 @@ final class RandomSettings {
         drawStoreSettings(random, profile),
         drawNodeSettings(random, profile),
         drawNetworkProfile(random),
-        Long.MAX_VALUE);
+        SessionLimits.EMBEDDED);
   }
 
   static void configureClient(RandomSource random, PuffinClientBuilder builder) {

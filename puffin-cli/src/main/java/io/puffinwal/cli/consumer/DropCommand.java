@@ -1,7 +1,9 @@
 package io.puffinwal.cli.consumer;
 
 import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerExpiredException;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.console.ClientOptions;
 import io.puffinwal.console.CommandException;
@@ -44,7 +46,7 @@ final class DropCommand implements Runnable {
     clientOptions.printResult(Map.of("dropped", name), () -> "Dropped consumer '" + name + "'.");
   }
 
-  /** An unavailable log must not prevent the drop. */
+  /** An unavailable or unreadable log must not prevent the drop. */
   private String formatHeldCount(PuffinClient client) {
     try {
       return Long.toString(
@@ -52,7 +54,10 @@ final class DropCommand implements Runnable {
               .mapToLong(ConsumerCursor::getHeldRecordCount)
               .sum());
     } catch (CompletionException e) {
-      if (e.getCause() instanceof UnavailableException) {
+      if (e.getCause() instanceof ConsumerExpiredException) {
+        return "0";
+      } else if (e.getCause() instanceof UnavailableException
+          || e.getCause() instanceof RequestRefusedException) {
         return "all";
       }
       throw e;

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -36,21 +37,28 @@ final class ListCommand implements Runnable, ReadOnlyCommand {
           client.listConsumers().join().stream()
               .collect(Collectors.groupingBy(ConsumerInfo::logPrefix));
       for (List<ConsumerInfo> consumers : consumersByPrefix.values()) {
-        try {
-          Map<String, List<ConsumerCursor>> cursorsByName =
-              client.listPrefixCursors(consumers.getFirst().logPrefix()).join().stream()
-                  .collect(Collectors.groupingBy(ConsumerCursor::consumerName));
-          for (ConsumerInfo consumer : consumers) {
+        CompletableFuture<Map<String, List<ConsumerCursor>>> cursorsByName =
+            client
+                .listPrefixCursors(consumers.getFirst().logPrefix())
+                .thenApply(
+                    cursors ->
+                        cursors.stream()
+                            .collect(Collectors.groupingBy(ConsumerCursor::consumerName)));
+        for (ConsumerInfo consumer : consumers) {
+          try {
+            List<ConsumerCursor> cursors = cursorsByName.join().get(consumer.name());
+            // Only its own query tells an expired consumer from one without logs.
             summaries.add(
                 ConsumerSummary.sumCursors(
-                    consumer, cursorsByName.getOrDefault(consumer.name(), List.of())));
-          }
-        } catch (CompletionException e) {
-          for (ConsumerInfo consumer : consumers) {
+                    consumer,
+                    cursors != null
+                        ? cursors
+                        : client.listConsumerCursors(consumer.name()).join()));
+          } catch (CompletionException e) {
             summaries.add(
                 new ConsumerSummary(consumer.name(), consumer.logPrefix(), null, null, null));
+            failure = e;
           }
-          failure = e;
         }
       }
     }

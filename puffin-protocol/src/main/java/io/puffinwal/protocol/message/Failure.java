@@ -18,6 +18,18 @@ public record Failure(Code code, String description) implements Message {
     UNVERIFIED_PEER
   }
 
+  /** Nodes of every release start the description with it, so it is part of the protocol. */
+  private static final String REQUEST_LIMIT_PREFIX = "Too many queued reads and subscriptions: ";
+
+  /** Refuses a request because the node's limit on queued reads and subscriptions is reached. */
+  public static Failure ofRequestLimit(String details) {
+    return ofUnavailable(REQUEST_LIMIT_PREFIX + details);
+  }
+
+  public boolean isRequestLimit() {
+    return description.startsWith(REQUEST_LIMIT_PREFIX);
+  }
+
   public static Failure ofUnavailable(String description) {
     return new Failure(Code.UNAVAILABLE, description);
   }

@@ -5,7 +5,12 @@ package io.puffinwal.protocol.message;
  * prefix} and that the sender may read.
  *
  * @param afterName the last name of the previous page, or empty
+ * @param requiresAllLogs whether the node refuses a sender that may not read the whole prefix. A
+ *     node of 0.3.0 ignores it
  */
 public record ListMetadataLogs(
-    @Field(1) int partition, @Field(2) String prefix, @Field(3) String afterName)
+    @Field(1) int partition,
+    @Field(2) String prefix,
+    @Field(3) String afterName,
+    @Field(4) boolean requiresAllLogs)
     implements Message {}

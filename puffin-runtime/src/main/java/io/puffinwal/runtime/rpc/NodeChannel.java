@@ -12,6 +12,7 @@ import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.protocol.message.WatchLogs;
 import io.puffinwal.protocol.message.Welcome;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.Connection;
@@ -231,10 +232,20 @@ public final class NodeChannel {
   public boolean send(long streamId, Message message) {
     Connection connection = prepareToSend(/* expectsResponse= */ streamId != 0);
     if (connection != null && session != null) {
-      session.hasSubscribed |= message instanceof Subscribe;
+      session.hasSubscribed |= message instanceof Subscribe || message instanceof WatchLogs;
       connection.send(streamId, message);
     }
     return connection != null;
+  }
+
+  /**
+   * Ends a stream whose request {@link #send} has queued. A full send queue does not prevent that,
+   * because the node would keep the stream until the connection closes.
+   */
+  public void cancelStream(long streamId) {
+    if (session != null) {
+      session.connection.send(streamId, new Cancel());
+    }
   }
 
   /** See {@link Connection#sendSharedFrames}. Returns false if the frames were not queued. */

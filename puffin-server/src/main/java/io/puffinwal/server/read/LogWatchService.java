@@ -9,6 +9,7 @@ import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.session.Dispatcher;
+import io.puffinwal.server.session.RequestKind;
 import io.puffinwal.server.session.Session;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -65,7 +66,11 @@ public final class LogWatchService {
 
   private void handleWatch(Session session, long requestId, WatchLogs request) {
     context.table().getPartition(request.partition());
-    RequestScope scope = session.openRequest(requestId);
+    // The session closes if it loses a right, so the watch never omits a log.
+    if (!session.checkReadRight(requestId, request.prefix())) {
+      return;
+    }
+    RequestScope scope = session.openRequest(requestId, RequestKind.WATCH);
     if (scope != null) {
       Watch watch = new Watch(session, requestId, request, scope);
       watchesByPartition.get(watch.partition).add(watch);
@@ -79,7 +84,6 @@ public final class LogWatchService {
     for (Watch watch : watchesByPartition.get(metadataLog.getId().partition())) {
       if (name.startsWith(watch.prefix)
           && !name.isRegister()
-          && watch.session.getRights().isAllowed(MessageType.Right.READ, name)
           && watch.changedNames.add(name)
           && watch.changedNames.size() == 1) {
         context.loop().execute(() -> pushNames(watch));

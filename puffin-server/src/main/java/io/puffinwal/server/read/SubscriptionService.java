@@ -19,6 +19,7 @@ import io.puffinwal.server.replica.ProgressListener;
 import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.server.session.Dispatcher;
+import io.puffinwal.server.session.RequestKind;
 import io.puffinwal.server.session.Session;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -138,7 +139,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     if (replaced != null) {
       replaced.scope.close();
     }
-    RequestScope scope = session.openRequest(requestId);
+    RequestScope scope = session.openRequest(requestId, RequestKind.SUBSCRIPTION);
     if (scope == null) {
       return;
     }

@@ -104,6 +104,9 @@ public final class ListingService {
 
   private void handleListMetadataLogs(Session session, long requestId, ListMetadataLogs request) {
     Partition partition = table.getPartition(request.partition());
+    if (request.requiresAllLogs() && !session.checkReadRight(requestId, request.prefix())) {
+      return;
+    }
     new Listing(
             session,
             requestId,

@@ -1,6 +1,9 @@
 package io.puffinwal.server.session;
 
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
@@ -37,7 +40,36 @@ public interface Session {
    * closes. The handler closes it on completion; it also closes when the caller cancels the request
    * or disconnects. Returns null after it has refused the request.
    */
-  @Nullable RequestScope openRequest(long requestId);
+  @Nullable RequestScope openRequest(long requestId, RequestKind kind);
+
+  /** Opens a request of the kind {@link RequestKind#CALL}. */
+  default @Nullable RequestScope openRequest(long requestId) {
+    return openRequest(requestId, RequestKind.CALL);
+  }
+
+  /**
+   * Refuses the request and returns false, unless the other end may read every log under {@code
+   * prefix}.
+   */
+  default boolean checkReadRight(long requestId, String prefix) {
+    boolean isAllowed;
+    try {
+      isAllowed =
+          getRights()
+              .isAllowed(MessageType.Right.READ, prefix.isEmpty() ? null : LogName.of(prefix));
+    } catch (IllegalArgumentException e) {
+      throw new InvalidRequestException("Invalid prefix: " + e.getMessage());
+    }
+    if (!isAllowed) {
+      respond(
+          requestId,
+          new Failure(
+              Failure.Code.PERMISSION_DENIED,
+              "Permission denied: the certificate lacks the right READ for logPrefix=%s. Grant it in the nodes' access rules."
+                  .formatted(prefix)));
+    }
+    return isAllowed;
+  }
 
   /** Charges the unsent responses to {@code group}, from the next response on. */
   void setResponseGroup(SchedulingGroup group);

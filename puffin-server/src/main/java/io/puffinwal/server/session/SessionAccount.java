@@ -35,6 +35,7 @@ final class SessionAccount {
   private long progressBytes;
   private long lastProgressNanos;
   private long requestCount;
+  private final long[] requestCountByKind = new long[RequestKind.values().length];
   private long lastActiveNanos;
   private boolean hasNewRequest;
   private boolean isWritable = true;
@@ -119,14 +120,17 @@ final class SessionAccount {
   }
 
   /** Returns the scope of a new queued request, or null if the budget refuses it. */
-  @Nullable RequestScope tryOpenRequest() {
-    if (scope.isClosed() || !budget.tryAddRequest(this)) {
+  @SuppressWarnings("EnumOrdinal") // The index never leaves this class.
+  @Nullable RequestScope tryOpenRequest(RequestKind kind) {
+    if (scope.isClosed() || !budget.tryAddRequest(requestCountByKind[kind.ordinal()])) {
       return null;
     }
     requestCount++;
+    requestCountByKind[kind.ordinal()]++;
     return scope.openChild(
         () -> {
           requestCount--;
+          requestCountByKind[kind.ordinal()]--;
           budget.removeRequest();
         });
   }

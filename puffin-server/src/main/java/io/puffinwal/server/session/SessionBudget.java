@@ -1,5 +1,6 @@
 package io.puffinwal.server.session;
 
+import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
@@ -74,17 +75,20 @@ public final class SessionBudget {
         account.getClientName(), (_, count) -> count == 1 ? null : count - 1);
   }
 
-  /** The last quarter of the limit is reserved for connections that hold less than their share. */
-  boolean tryAddRequest(SessionAccount account) {
+  /**
+   * The last quarter of the limit is reserved for connections that hold less than their share.
+   *
+   * @param heldRequestCount the connection's requests of the same {@link RequestKind}
+   */
+  boolean tryAddRequest(long heldRequestCount) {
     long limit = limits.maxRequestCount();
-    if (requestCount >= limit - limit / 4
-        && account.getRequestCount() > limit / 2 / accounts.size()) {
+    if (requestCount >= limit - limit / 4 && heldRequestCount > limit / 2 / accounts.size()) {
       return false;
     }
     if (requestCount >= limit) {
       SessionAccount evicted =
           Collections.max(accounts, Comparator.comparingLong(SessionAccount::getRequestCount));
-      evicted.disconnect(describeRequestLimit(evicted));
+      evicted.disconnect(createLimitFailure(evicted).description());
     }
     requestCount++;
     return true;
@@ -94,11 +98,10 @@ public final class SessionBudget {
     requestCount--;
   }
 
-  String describeRequestLimit(SessionAccount account) {
-    return "Too many queued reads and subscriptions: nodeLimit="
-        + limits.maxRequestCount()
-        + " connectionRequestCount="
-        + account.getRequestCount();
+  Failure createLimitFailure(SessionAccount account) {
+    return Failure.ofRequestLimit(
+        "nodeLimit=%d connectionRequestCount=%d. Run fewer consumers and tails, or give the nodes more memory."
+            .formatted(limits.maxRequestCount(), account.getRequestCount()));
   }
 
   /** Polls {@code account} until its buffers are empty, and keeps the total within the limit. */

@@ -211,6 +211,7 @@ public final class SessionManager {
     private boolean isAccepted;
     private boolean isPaused;
     private boolean isClosed;
+    private boolean hasLoggedLimit;
 
     ServerSession(Connection connection, SessionAudit audit) {
       this.audit = audit;
@@ -332,11 +333,17 @@ public final class SessionManager {
     }
 
     @Override
-    public @Nullable RequestScope openRequest(long requestId) {
-      RequestScope scope = account.tryOpenRequest();
+    public @Nullable RequestScope openRequest(long requestId, RequestKind kind) {
+      RequestScope scope = account.tryOpenRequest(kind);
       if (scope == null) {
+        Failure refusal = budget.createLimitFailure(account);
+        if (!hasLoggedLimit && !isClosed) {
+          hasLoggedLimit = true;
+          LOGGER.warn(
+              "Refusing requests of client={}: {}", account.getClientName(), refusal.description());
+        }
         dispatcher.countFailure(Failure.Code.UNAVAILABLE);
-        respond(requestId, Failure.ofUnavailable(budget.describeRequestLimit(account)));
+        respond(requestId, refusal);
         return null;
       }
       openRequests.put(requestId, scope);

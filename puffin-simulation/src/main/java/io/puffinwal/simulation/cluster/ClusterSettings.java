@@ -24,7 +24,7 @@ public record ClusterSettings(
     StoreSettings store,
     NodeSettings node,
     NetworkProfile network,
-    long maxReplicaCount) {
+    SessionLimits sessions) {
 
   /** Returns three zones with one partition, production timing and no random faults. */
   public static ClusterSettings createDefault(int nodesPerZone) {
@@ -37,7 +37,7 @@ public record ClusterSettings(
         StoreSettings.createDefault(8 << 20),
         NodeSettings.createDefault(""),
         NetworkProfile.RELIABLE,
-        Long.MAX_VALUE);
+        SessionLimits.EMBEDDED);
   }
 
   public ClusterSettings withZoneCount(int count) {
@@ -50,20 +50,12 @@ public record ClusterSettings(
         store,
         node,
         network,
-        maxReplicaCount);
+        sessions);
   }
 
   public ClusterSettings withPartitionCount(int count) {
     return new ClusterSettings(
-        zoneCount,
-        nodesPerZone,
-        count,
-        blockBytes,
-        maxClockError,
-        store,
-        node,
-        network,
-        maxReplicaCount);
+        zoneCount, nodesPerZone, count, blockBytes, maxClockError, store, node, network, sessions);
   }
 
   public ClusterSettings withNetwork(NetworkProfile profile) {
@@ -76,10 +68,18 @@ public record ClusterSettings(
         store,
         node,
         profile,
-        maxReplicaCount);
+        sessions);
   }
 
   public ClusterSettings withMaxReplicaCount(long count) {
+    return withSessionLimits(sessions.maxRequestCount(), count);
+  }
+
+  public ClusterSettings withMaxRequestCount(long count) {
+    return withSessionLimits(count, sessions.maxReplicaCount());
+  }
+
+  private ClusterSettings withSessionLimits(long maxRequestCount, long maxReplicaCount) {
     return new ClusterSettings(
         zoneCount,
         nodesPerZone,
@@ -89,16 +89,15 @@ public record ClusterSettings(
         store,
         node,
         network,
-        count);
+        new SessionLimits(
+            sessions.maxConnectionCount(),
+            sessions.bufferBytes(),
+            maxRequestCount,
+            maxReplicaCount));
   }
 
   SessionLimits createSessionLimits() {
-    SessionLimits limits = SessionLimits.EMBEDDED;
-    return new SessionLimits(
-        limits.maxConnectionCount(),
-        limits.bufferBytes(),
-        limits.maxRequestCount(),
-        maxReplicaCount);
+    return sessions;
   }
 
   public ClusterSettings withStore(StoreSettings newStore) {
@@ -111,7 +110,7 @@ public record ClusterSettings(
         newStore,
         node,
         network,
-        maxReplicaCount);
+        sessions);
   }
 
   public ClusterSettings withTombstoneGenerationInterval(Duration tombstoneGenerationInterval) {
@@ -137,7 +136,7 @@ public record ClusterSettings(
         store,
         newNode,
         network,
-        maxReplicaCount);
+        sessions);
   }
 
   NodeSettings createNodeSettings(String address) {

@@ -271,7 +271,8 @@ class FaultyClientTest {
       case 7 -> new Read(id, generateValue(random), generateValue(random), random.nextInt(100));
       case 8 ->
           new Subscribe(id, generateValue(random), ANY_TOMBSTONE_GENERATION, random.nextInt(100));
-      case 9 -> new ListMetadataLogs(id.partition(), "", random.nextBoolean() ? "" : "ledger/1");
+      case 9 ->
+          new ListMetadataLogs(id.partition(), "", random.nextBoolean() ? "" : "ledger/1", false);
       case 10 ->
           random.nextBoolean()
               ? new GetNodeReport()

@@ -213,7 +213,7 @@ public final class ClusterView implements ChannelListener {
               }
             };
         waitingTasks.add(task);
-        scope.addRootResource(() -> waitingTasks.remove(task));
+        scope.addResource(() -> waitingTasks.remove(task));
         newlyWaitingScopes.add(scope);
       }
     } else if (settings.zone().isEmpty() || state.zones().contains(settings.zone())) {

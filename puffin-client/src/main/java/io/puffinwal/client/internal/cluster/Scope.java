@@ -17,6 +17,7 @@ public final class Scope {
   private @Nullable List<Runnable> endListeners;
   private @Nullable Runnable blockListener;
   private @Nullable Scope problemReceiver;
+  private @Nullable Scope problemSource;
   private @Nullable RequestScope resources;
   private String lastProblem = "";
   private int queuedTaskCount;
@@ -98,6 +99,13 @@ public final class Scope {
     problemReceiver = receiver;
   }
 
+  /**
+   * Without a problem of its own, this scope reports that of {@code source}, which it waits for.
+   */
+  public void setProblemSource(Scope source) {
+    problemSource = source;
+  }
+
   /** Runs {@code listener} at the first {@link #reportBlocked} of this scope or a descendant. */
   public void setBlockListener(Runnable listener) {
     blockListener = listener;
@@ -116,24 +124,20 @@ public final class Scope {
   }
 
   /**
-   * Runs {@code release} once, when this scope or its root ends or the result is closed. This scope
-   * must not have ended yet.
+   * Runs {@code release} once, when this scope or an ancestor ends or the result is closed. Closing
+   * the result frees its memory. This scope must not have ended yet.
    */
   public RequestScope addResource(Runnable release) {
-    RequestScope holder = addRootResource(release);
-    addEndListener(holder::close);
-    return holder;
-  }
-
-  /**
-   * Like {@link #addResource}, but only the root's end releases it. Closing it frees its memory.
-   */
-  public RequestScope addRootResource(Runnable release) {
-    Scope root = getRoot();
-    if (root.resources == null) {
-      root.resources = new RequestScope();
+    if (resources == null) {
+      resources = new RequestScope();
     }
-    return root.resources.openChild(release);
+    if (parent == null) {
+      return resources.openChild(release);
+    }
+    // Ancestors refer to the resource and not to this scope, which therefore need not be ended.
+    RequestScope holder = parent.addResource(release);
+    holder.openChild(resources.openChild(holder::close)::close);
+    return holder;
   }
 
   /** Returns the ordinal of an operation's first call. Any other call stands for itself. */
@@ -170,6 +174,6 @@ public final class Scope {
   }
 
   String getLastProblem() {
-    return lastProblem;
+    return lastProblem.isEmpty() && problemSource != null ? problemSource.lastProblem : lastProblem;
   }
 }

@@ -234,9 +234,9 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
     reads.queryLog(
         scope,
         log,
-        LogQuery.Goal.END,
+        LogQuery.Goal.ofEnd(sequence),
         view -> {
-          if (view.isEndExact() && sequence > view.endSequence()) {
+          if (sequence > view.endSequence()) {
             onInvalid.accept(
                 new IllegalArgumentException(
                     "Page ends after its log: logName=%s endSequence=%d logEndSequence=%d"

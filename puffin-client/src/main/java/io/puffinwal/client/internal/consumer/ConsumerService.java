@@ -2,7 +2,6 @@ package io.puffinwal.client.internal.consumer;
 
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerInfo;
-import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.internal.cluster.CallDispatcher;
@@ -17,8 +16,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -89,11 +90,20 @@ public final class ConsumerService {
         null,
         registry -> {
           List<ConsumerRegistration> consumers = registry.listByName(name);
-          if (consumers.isEmpty()) {
-            scope.fail(new ConsumerNotFoundException(name));
-          } else {
-            queryLogs(scope, consumers, future);
+          if (consumers.isEmpty() || !registry.listExpired(name).isEmpty()) {
+            scope.fail(CursorCall.createRemovalFailure(registry, name));
+            return;
           }
+          queryLogs(
+              scope,
+              consumers,
+              (cursors, hasRemoval) -> {
+                if (!hasRemoval) {
+                  completeCursors(scope, cursors, future);
+                } else {
+                  scope.fail(CursorCall.createRemovalFailure(cluster.getState().consumers(), name));
+                }
+              });
         });
   }
 
@@ -107,8 +117,9 @@ public final class ConsumerService {
                 scope,
                 registry.registrations().stream()
                     .filter(consumer -> consumer.name().logPrefix().equals(logPrefix))
+                    .filter(consumer -> !consumer.isExpired())
                     .toList(),
-                future));
+                (cursors, hasRemoval) -> completeCursors(scope, cursors, future)));
   }
 
   public void listLogCursors(LogName log, CompletableFuture<List<ConsumerCursor>> future) {
@@ -125,7 +136,12 @@ public final class ConsumerService {
                   if (results == null) {
                     scope.fail(new LogNotFoundException(log.toString()));
                   } else {
-                    completeCursors(scope, results, future);
+                    omitRemovedConsumers(
+                        scope,
+                        log,
+                        registry.listByLog(log),
+                        results,
+                        (cursors, hasRemoval) -> completeCursors(scope, cursors, future));
                   }
                 }));
   }
@@ -143,11 +159,38 @@ public final class ConsumerService {
                 () -> onRegistry.accept(cluster.getState().consumers())));
   }
 
+  /**
+   * Passes on the cursors of those {@code consumers} that are still registered, and whether any has
+   * expired or was dropped. Its released records would otherwise count as committed.
+   */
+  private void omitRemovedConsumers(
+      Scope scope,
+      @Nullable LogName log,
+      List<ConsumerRegistration> consumers,
+      List<ConsumerCursor> cursors,
+      BiConsumer<List<ConsumerCursor>, Boolean> onResults) {
+    readRegistry(
+        scope,
+        log,
+        registry -> {
+          Set<String> removedNames =
+              consumers.stream()
+                  .filter(consumer -> registry.findById(consumer.getId()) == null)
+                  .map(consumer -> consumer.name().name())
+                  .collect(Collectors.toSet());
+          onResults.accept(
+              cursors.stream()
+                  .filter(cursor -> !removedNames.contains(cursor.consumerName()))
+                  .toList(),
+              !removedNames.isEmpty());
+        });
+  }
+
   /** Queries each log once for all {@code consumers} with the same prefix. */
   private void queryLogs(
       Scope scope,
       List<ConsumerRegistration> consumers,
-      CompletableFuture<List<ConsumerCursor>> future) {
+      BiConsumer<List<ConsumerCursor>, Boolean> onResults) {
     Map<String, List<ConsumerRegistration>> groups =
         consumers.stream()
             .collect(
@@ -161,7 +204,9 @@ public final class ConsumerService {
         null,
         format2 -> {
           var countdown =
-              new Countdown(groups.size(), () -> completeCursors(scope, results, future));
+              new Countdown(
+                  groups.size(),
+                  () -> omitRemovedConsumers(scope, null, consumers, results, onResults));
           groups.forEach(
               (prefix, group) -> queryPrefix(scope, prefix, group, format2, results, countdown));
         });
@@ -178,6 +223,7 @@ public final class ConsumerService {
     reads.listMetadataLogs(
         scope,
         prefix,
+        /* requiresAllLogs= */ true,
         (log, state) -> {
           cluster.getOperations().restartTimeout(scope);
           if (CursorReader.isAbsent(state)) {

@@ -8,6 +8,7 @@ import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.Vote;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
+import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StoreCursors;
@@ -71,6 +72,13 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
     }
   }
 
+  /** Returns why the consumer {@code name} has no cursors in {@code registry}. */
+  static ConsumerNotFoundException createRemovalFailure(ConsumerRegistry registry, String name) {
+    return registry.listExpired(name).isEmpty()
+        ? new ConsumerNotFoundException(name)
+        : new ConsumerExpiredException(name);
+  }
+
   @Override
   protected Message createRequest(int zoneIndex) {
     return request;
@@ -93,11 +101,7 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
       onQuorum.run();
     } else if (consumer != null
         && isQuorum(votes, isKnownState.and(vote -> vote.result() == Result.DELETED))) {
-      String name = consumer.name().name();
-      scope.fail(
-          state.consumers().listExpired(name).isEmpty()
-              ? new ConsumerNotFoundException(name)
-              : new ConsumerExpiredException(name));
+      scope.fail(createRemovalFailure(state.consumers(), consumer.name().name()));
     }
   }
 

@@ -115,7 +115,7 @@ record CursorReader(ClusterView cluster, ReadService reads) {
     reads.queryLog(
         scope,
         log,
-        LogQuery.Goal.END,
+        LogQuery.Goal.ofEnd(Long.MAX_VALUE),
         view -> {
           LongConsumer onStored =
               stored ->

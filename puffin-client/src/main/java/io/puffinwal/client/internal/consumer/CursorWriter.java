@@ -66,7 +66,7 @@ final class CursorWriter {
 
   CursorWriter(ClusterView cluster, Scope scope, ConsumerRegistration consumer) {
     this.cluster = cluster;
-    this.scope = scope;
+    this.scope = scope.createChild();
     this.consumer = consumer;
   }
 
@@ -90,6 +90,7 @@ final class CursorWriter {
       }
     }
     group.callbacksByOperation.put(operation, onCommit);
+    operation.setProblemSource(scope);
     operation.addEndListener(() -> removeCommit(group, operation));
     flushBatches();
   }
@@ -146,6 +147,9 @@ final class CursorWriter {
     }
     if (cursors.isEmpty()) {
       busyPartitions.remove(partition);
+      if (busyPartitions.isEmpty()) {
+        scope.recordProblem("");
+      }
       for (CommitGroup group : List.copyOf(batch.groups)) {
         if (group.pendingBatches.remove(batch) && group.pendingBatches.isEmpty()) {
           List.copyOf(group.callbacksByOperation.values()).forEach(Runnable::run);

@@ -6,7 +6,6 @@ import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.StreamTable;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.message.Cancel;
 import io.puffinwal.protocol.message.GrantCredit;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Records;
@@ -87,7 +86,7 @@ public final class PushSubscription implements StreamTable.Handler, Subscription
           table.addSubscription(channel, subscription);
           return subscription;
         }
-        subscription.cancel();
+        cluster.getStreams().unregister(subscription.streamId);
       }
     }
     cluster.suspectStaleState();
@@ -112,7 +111,7 @@ public final class PushSubscription implements StreamTable.Handler, Subscription
       isEnded = true;
       table.removeSubscription(channel, this);
       cluster.getStreams().unregister(streamId);
-      channel.send(streamId, new Cancel());
+      channel.cancelStream(streamId);
     }
   }
 

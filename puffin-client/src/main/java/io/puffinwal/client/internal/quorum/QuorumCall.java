@@ -104,7 +104,7 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
   /** Sends the requests. A voter that is not responsive gets its own once it is. */
   public final void start() {
     if (isActive()) {
-      registration = scope.addRootResource(this::finish);
+      registration = scope.addResource(this::finish);
       evaluatedStateVersion = cluster.getState().version();
       cluster.getCalls().addCall(route, scope, this);
       cluster.getCalls().waitForTick(this);

@@ -26,6 +26,7 @@ public final class LogLister {
   private final Scope scope;
   private final OperationQueue queue;
   private final String prefix;
+  private final boolean requiresAllLogs;
   private final BiConsumer<LogName, ReplicaState> onState;
   private final Runnable onEnd;
   private int pendingPageCount;
@@ -35,12 +36,14 @@ public final class LogLister {
       Scope scope,
       OperationQueue queue,
       String prefix,
+      boolean requiresAllLogs,
       BiConsumer<LogName, ReplicaState> onState,
       Runnable onEnd) {
     this.cluster = cluster;
     this.scope = scope;
     this.queue = queue;
     this.prefix = prefix;
+    this.requiresAllLogs = requiresAllLogs;
     this.onState = onState;
     this.onEnd = onEnd;
   }
@@ -52,7 +55,7 @@ public final class LogLister {
   }
 
   void startPartition(int partition) {
-    requestPage(new ListMetadataLogs(partition, prefix, ""));
+    requestPage(new ListMetadataLogs(partition, prefix, "", requiresAllLogs));
   }
 
   void start() {
@@ -87,7 +90,7 @@ public final class LogLister {
       }
     }
     if (lastName != null) {
-      requestPage(new ListMetadataLogs(partition, prefix, lastName.toString()));
+      requestPage(new ListMetadataLogs(partition, prefix, lastName.toString(), requiresAllLogs));
     }
     if (--pendingPageCount == 0 && !scope.isEnded()) {
       onEnd.run();

@@ -46,6 +46,11 @@ public final class LogQuery {
     /** The end as far as it is provable, and an entry whose truncation point is irrelevant. */
     public static final Goal END = ofTail(Long.MAX_VALUE);
 
+    /** The exact end, unless a lower bound of it is at least {@code sufficientEnd}. */
+    public static Goal ofEnd(long sufficientEnd) {
+      return new Goal(false, Long.MAX_VALUE, sufficientEnd, sufficientEnd, archive -> false);
+    }
+
     static Goal ofRead(long startSequence, long endSequence) {
       return new Goal(
           false,

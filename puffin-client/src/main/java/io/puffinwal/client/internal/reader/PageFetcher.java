@@ -66,6 +66,8 @@ final class PageFetcher implements Watcher {
   private long lastSendTick;
   private long hedgeTick;
   private int refusalCount;
+  private int notStoredCount;
+  private Runnable absenceListener = () -> {};
 
   /**
    * Prepares a read, which ends {@code scope} before it calls back.
@@ -92,6 +94,14 @@ final class PageFetcher implements Watcher {
     long recordCount = read.endIndexExclusive() - read.startIndexInclusive();
     weight = scheduler.estimateWeight(recordCount, request.recordBytes(), read.maxBytes());
     scope.addEndListener(this::releaseResources);
+  }
+
+  /**
+   * Runs {@code listener} once as many nodes as a quorum have answered that they lack the page,
+   * which all do after its segment's tombstone has expired. The read continues.
+   */
+  void setAbsenceListener(Runnable listener) {
+    absenceListener = listener;
   }
 
   /** Starts the read if a permit is free and no other page waits for one. */
@@ -207,6 +217,10 @@ final class PageFetcher implements Watcher {
       onDiscarded.run();
     } else if (records.count() == 0) {
       recordFailure(createFailure(nodeId, "answered " + response.result()));
+      if (response.result() == Result.NOT_STORED
+          && ++notStoredCount == cluster.getControlRoute(read.id().partition()).getQuorumSize()) {
+        absenceListener.run();
+      }
     } else if (records.isIntact(read.id())) {
       scheduler.recordDelivery(nodeId, records);
       scope.end();

@@ -184,12 +184,16 @@ final class PagePrefetcher {
     Scope operation = new Scope(stream::handleFailure);
     page.operation = operation;
     page.maxBytes = pageBytes;
-    return service.createFetcher(
-        operation,
-        new PageRequest(name, page.segment, page.start, page.end, pageBytes, recordBytes, group),
-        requester != null ? requester : service.getScheduler().getArrivalRequester(),
-        records -> handleRecords(page, records),
-        () -> handleDiscardedPage(page));
+    PageFetcher fetcher =
+        service.createFetcher(
+            operation,
+            new PageRequest(
+                name, page.segment, page.start, page.end, pageBytes, recordBytes, group),
+            requester != null ? requester : service.getScheduler().getArrivalRequester(),
+            records -> handleRecords(page, records),
+            () -> handleDiscardedPage(page));
+    fetcher.setAbsenceListener(stream::handleAbsentPage);
+    return fetcher;
   }
 
   private void handleRecords(Page page, List<LogRecord> records) {

@@ -134,6 +134,7 @@ public final class ReadService {
     listMetadataLogs(
         scope,
         prefix,
+        /* requiresAllLogs= */ false,
         (name, state) -> {
           MetadataEntry entry = EntryDecoder.decodeOrFail(state.getEntryBatch(), cluster, scope);
           if (entry != null && !entry.isDeleted()) {
@@ -146,22 +147,32 @@ public final class ReadService {
   /**
    * Passes each metadata log under {@code prefix} to {@code onState}, then runs {@code onEnd}. Each
    * listing has its own queue, so a long one delays neither a short one nor a query.
+   *
+   * @param requiresAllLogs whether the scope fails, instead of omitting logs, unless this client
+   *     may read the whole prefix
    */
   public void listMetadataLogs(
-      Scope scope, String prefix, BiConsumer<LogName, ReplicaState> onState, Runnable onEnd) {
+      Scope scope,
+      String prefix,
+      boolean requiresAllLogs,
+      BiConsumer<LogName, ReplicaState> onState,
+      Runnable onEnd) {
     var queue = new OperationQueue(cluster.getLoop(), queryPermits);
     cluster.runWhenReady(
-        scope, new LogLister(cluster, scope, queue, prefix, onState, onEnd)::start);
+        scope,
+        new LogLister(cluster, scope, queue, prefix, requiresAllLogs, onState, onEnd)::start);
   }
 
-  /** Like {@link #listMetadataLogs}, for one partition. */
+  /** Like {@link #listMetadataLogs}, for all logs of one partition. */
   public void listPartition(
       Scope scope,
       int partition,
       String prefix,
       BiConsumer<LogName, ReplicaState> onState,
       Runnable onEnd) {
-    new LogLister(cluster, scope, streamQueries, prefix, onState, onEnd).startPartition(partition);
+    new LogLister(
+            cluster, scope, streamQueries, prefix, /* requiresAllLogs= */ true, onState, onEnd)
+        .startPartition(partition);
   }
 
   /** Runs {@code query} with a permit, which it keeps until {@code scope} ends. */

@@ -55,8 +55,8 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   private MetadataEntry queriedEntry = MetadataEntry.NONE;
 
   /**
-   * Set by a timeout until records arrive. A page of a deleted segment whose tombstone has expired
-   * never does.
+   * Set by a timeout or an absent page until records arrive. A page of a deleted segment whose
+   * tombstone has expired never does.
    */
   private boolean isStalled;
 
@@ -201,6 +201,12 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
       // The truncation point does not say where the held records start, so the consumer finds that.
       fail(new TruncatedException(name.toString(), nextSequence, nextSequence + 1));
     }
+  }
+
+  /** Ends the stream if its next record was discarded after its view. The read continues. */
+  void handleAbsentPage() {
+    isStalled = true;
+    refreshView();
   }
 
   /** Queries the log again, unless a query is running. */
