@@ -1,10 +1,10 @@
 # A full send queue dropped the cancellation of a subscription
 
-2027-01-09. Found by an independent tester (a model), by reading the code.
+2027-01-09. Found by an independent tester (a model), client part, from a lead.
 
 ## How it showed
 
-Only in the simulator: a consumer that closed while its send queues were full sent no `Cancel`, so the nodes kept its subscriptions until the connection closed.
+After a failover of 24,000 tails had filled a send queue, the application cancelled them. The node received 44,000 fewer cancellations than subscriptions, and pushed 22 MB that nobody read.
 
 ## Cause
 

@@ -9,7 +9,7 @@ From about 101,000 accounts on, every 1,000th payment was committed and answered
 ## Cause
 
 A snapshot was one record of at most 2 MiB, and its exception became the answer of the payment before it. An append whose outcome could not be resolved,
-for example after a revoked right, was also answered `ERROR`, which means that nothing was appended.
+for example after a revoked right, was also answered `ERROR`, which means that nothing was appended. A second tester showed that with 64 committed payments.
 
 ## Fix
 

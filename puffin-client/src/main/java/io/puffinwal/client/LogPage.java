@@ -4,8 +4,12 @@ import java.util.List;
 
 /** One or more consecutive records of one log. */
 public record LogPage(String logName, List<LogRecord> records) {
-  /** Throws {@link IllegalArgumentException} if {@code records} is empty. */
+  /**
+   * Copies {@code records}, and throws {@link IllegalArgumentException} if {@code records} is
+   * empty.
+   */
   public LogPage {
+    records = List.copyOf(records);
     if (records.isEmpty()) {
       throw new IllegalArgumentException("records must not be empty: logName=" + logName);
     }

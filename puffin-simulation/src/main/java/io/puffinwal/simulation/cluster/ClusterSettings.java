@@ -96,6 +96,10 @@ public record ClusterSettings(
             maxReplicaCount));
   }
 
+  public long maxReplicaCount() {
+    return sessions.maxReplicaCount();
+  }
+
   SessionLimits createSessionLimits() {
     return sessions;
   }

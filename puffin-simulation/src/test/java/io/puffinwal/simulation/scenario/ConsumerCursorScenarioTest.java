@@ -13,6 +13,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.workload.SimulatedClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +43,20 @@ class ConsumerCursorScenarioTest extends DirectClientScenario {
 
     assertThatThrownBy(() -> waitForResult(commit))
         .hasCauseInstanceOf(IllegalArgumentException.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void commitsOnlyTheRecordsThatAReusedListHadAtTheCall() {
+    waitForResult(appendToLogs(client, 1, 1).getFirst().appendRecord(new byte[1]));
+    List<LogRecord> batch = new ArrayList<>(List.of(new LogRecord(0, 1, new byte[1])));
+
+    CompletableFuture<Void> commit = consumer.commitPages(List.of(new LogPage("ledger/0", batch)));
+    batch.set(0, new LogRecord(1, 1, new byte[1]));
+
+    waitForResult(commit);
+    assertThat(waitForResult(client.listConsumerCursors("feed")))
+        .extracting(ConsumerCursor::sequence)
+        .containsExactly(1L);
   }
 
   @RepeatedTest(SEED_COUNT)
