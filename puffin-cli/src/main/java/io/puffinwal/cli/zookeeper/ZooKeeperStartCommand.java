@@ -160,7 +160,7 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
       throw new CommandException(
           "directory %s belongs to server %s, but --id is %d".formatted(directory, storedId, id));
     }
-    TransactionLogRepair.deleteEmptyLogs(
+    TransactionLogRepair.repairLogs(
         directory.resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION));
     if (bootstrap) {
       // ZooKeeper consumes this marker. It has no effect on a directory that holds a snapshot.

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.txn.CreateSessionTxn;
+import org.apache.zookeeper.txn.SetDataTxn;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TransactionLogRepairTest {
   private static final long ZXID = 0xf;
+  private static final int PAGE_BYTES = 4096;
 
   @TempDir private Path directory;
   private Path committedLog;
@@ -44,7 +49,7 @@ class TransactionLogRepairTest {
     Files.write(directory.resolve("log.10"), contents);
     Files.write(directory.resolve("log.11"), contents);
 
-    TransactionLogRepair.deleteEmptyLogs(directory);
+    TransactionLogRepair.repairLogs(directory);
 
     assertThat(directory.toFile().list()).containsExactly("log.f");
     assertThat(committedLog).hasBinaryContent(committedBytes);
@@ -55,8 +60,80 @@ class TransactionLogRepairTest {
     Arrays.fill(committedBytes, 0, 16, (byte) 0);
     Files.write(committedLog, committedBytes);
 
-    assertThatThrownBy(() -> TransactionLogRepair.deleteEmptyLogs(directory))
+    assertThatThrownBy(() -> TransactionLogRepair.repairLogs(directory))
         .hasMessageContaining("log.f has an invalid header");
     assertThat(committedLog).hasBinaryContent(committedBytes);
+  }
+
+  /** The transactions occupy the pages 0 to 2, 2 to 4 and 4 to 7. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 0", "2, 0", "3, 1", "4, 1", "5, 2", "7, 2"})
+  void dropsTransactionsFromTheOneThatLacksAPage(int pageIndex, int intactCount)
+      throws IOException {
+    Path log = writeLargeTransactions(0x10, 3);
+    byte[] tornBytes = erasePage(log, pageIndex);
+
+    TransactionLogRepair.repairLogs(directory);
+
+    assertThat(readZxids()).isEqualTo(LongStream.rangeClosed(ZXID, ZXID + intactCount).toArray());
+    assertThat(directory.resolve("torn-log.10")).hasBinaryContent(tornBytes);
+    assertThat(committedLog).hasBinaryContent(committedBytes);
+  }
+
+  @Test
+  void dropsTheLogThatFollowsATornOne() throws IOException {
+    erasePage(writeLargeTransactions(0x10, 2), 3);
+    writeLargeTransactions(0x12, 1);
+
+    TransactionLogRepair.repairLogs(directory);
+
+    assertThat(readZxids()).containsExactly(ZXID, 0x10);
+    assertThat(directory.resolve("torn-log.12")).exists();
+  }
+
+  @Test
+  void changesNoIntactLog() throws IOException {
+    Path log = writeLargeTransactions(0x10, 3);
+    byte[] contents = Files.readAllBytes(log);
+
+    TransactionLogRepair.repairLogs(directory);
+
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder("log.f", "log.10");
+    assertThat(log).hasBinaryContent(contents);
+  }
+
+  private Path writeLargeTransactions(long firstZxid, int count) throws IOException {
+    byte[] data = new byte[10_000];
+    Arrays.fill(data, (byte) 1);
+    try (FileTxnLog log = new FileTxnLog(directory.toFile())) {
+      for (long zxid = firstZxid; zxid < firstZxid + count; zxid++) {
+        var header = new TxnHeader(1, 1, zxid, 1, OpCode.setData);
+        log.append(new Request(1, 1, OpCode.setData, header, new SetDataTxn("/a", data, 1), zxid));
+      }
+      log.commit();
+    }
+    Path log = directory.resolve("log." + Long.toHexString(firstZxid));
+    try (FileChannel channel = FileChannel.open(log, StandardOpenOption.WRITE)) {
+      channel.truncate(16 * PAGE_BYTES);
+    }
+    return log;
+  }
+
+  private static byte[] erasePage(Path log, int pageIndex) throws IOException {
+    byte[] contents = Files.readAllBytes(log);
+    Arrays.fill(contents, pageIndex * PAGE_BYTES, (pageIndex + 1) * PAGE_BYTES, (byte) 0);
+    Files.write(log, contents);
+    return contents;
+  }
+
+  /** Reads the logs as a starting server does. */
+  private long[] readZxids() throws IOException {
+    LongStream.Builder zxids = LongStream.builder();
+    try (var transactions = new FileTxnLog.FileTxnIterator(directory.toFile(), ZXID)) {
+      do {
+        zxids.add(transactions.getHeader().getZxid());
+      } while (transactions.next());
+    }
+    return zxids.build().toArray();
   }
 }
