@@ -47,6 +47,11 @@
       <artifactId>puffin-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -47,7 +47,7 @@ class ExportIT {
 
     var partial = runner.runCommand("node export --directory " + dataDirectories.getFirst(), "");
     partial.assertExitCode(1);
-    assertThat(partial.stderr()).contains("may be missing", "directories of 1 of nodeIds=");
+    assertThat(partial.stderr()).contains("may be missing", "directories of nodeIds=[b1, c1]");
 
     // Two intact directories replace the third.
     Files.write(Path.of(dataDirectories.getFirst(), "journal-000000000000"), new byte[5000]);

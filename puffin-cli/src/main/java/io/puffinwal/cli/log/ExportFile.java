@@ -16,12 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the output of {@code node export} line by line. */
 final class ExportFile implements AutoCloseable {
-  /** A line without a payload states the end sequence of a log that has no records. */
+  /** A line without a payload states the end sequence of a log that has no readable records. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   @JsonIgnoreProperties(ignoreUnknown = true)
   record Line(
       @Nullable String log,
       @Nullable Long sequence,
+      boolean truncated,
       long timestampMillis,
       byte @Nullable [] payloadBase64) {}
 
@@ -83,10 +84,15 @@ final class ExportFile implements AutoCloseable {
     throw new CommandException("the file changed during the import, or is a pipe: path=" + path);
   }
 
+  /** Skips the truncated records, which the source cluster kept only for its consumers. */
   private @Nullable Line readLine() throws IOException {
-    lineNumber++;
     try {
-      return lines.hasNextValue() ? lines.nextValue() : null;
+      Line line;
+      do {
+        lineNumber++;
+        line = lines.hasNextValue() ? lines.nextValue() : null;
+      } while (line != null && line.truncated);
+      return line;
     } catch (JacksonException e) {
       throw createLineFailure(e.getOriginalMessage());
     }

@@ -74,7 +74,7 @@ final class ExportCommand implements Callable<Integer>, ReadOnlyCommand {
               + histories);
     }
     List<String> problems = new ArrayList<>(sources.listCoverageProblems());
-    problems.addAll(printRecords(List.copyOf(stores.values())));
+    problems.addAll(printRecords(List.copyOf(stores.values()), sources));
     // Damage counts as a problem above unless other directories replace what it destroyed.
     stores.forEach(
         (directory, store) ->
@@ -87,12 +87,14 @@ final class ExportCommand implements Callable<Integer>, ReadOnlyCommand {
     }
   }
 
-  private List<String> printRecords(List<OfflineStore> stores) throws IOException {
+  private List<String> printRecords(List<OfflineStore> stores, ExportSources sources)
+      throws IOException {
     var mapper = new ObjectMapper();
     OutputStream stdout = StandardOutput.openStream();
     List<String> problems =
         new RecordExporter(
                 stores,
+                sources::isSource,
                 prefix,
                 record -> {
                   try {

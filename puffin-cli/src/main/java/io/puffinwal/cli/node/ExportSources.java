@@ -1,8 +1,9 @@
 package io.puffinwal.cli.node;
 
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.storage.engine.OfflineStore;
 import java.nio.file.Path;
@@ -12,11 +13,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Judges by their copies of the cluster state whether directories suffice for an export. */
 final class ExportSources {
   private final Map<Path, OfflineStore> stores;
   private final Map<Path, StoredClusterState> states = new LinkedHashMap<>();
+  private final @Nullable ClusterState latestState;
+
+  /** By partition: the nodes of the quorums whose state the directories may lack. */
+  private final List<List<String>> missingNodeIds;
 
   ExportSources(Map<Path, OfflineStore> stores) {
     this.stores = stores;
@@ -27,6 +34,18 @@ final class ExportSources {
             states.put(directory, state);
           }
         });
+    latestState =
+        states.values().stream()
+            .map(StoredClusterState::state)
+            .max(Comparator.comparingLong(ClusterState::version))
+            .orElse(null);
+    ClusterState state = latestState;
+    missingNodeIds =
+        state == null
+            ? List.of()
+            : state.partitions().stream()
+                .map(membership -> listMissingNodes(membership, state))
+                .toList();
   }
 
   /**
@@ -61,46 +80,68 @@ final class ExportSources {
    * knows. There must be one history.
    */
   List<String> listCoverageProblems() {
-    ClusterState state =
-        states.values().stream()
-            .map(StoredClusterState::state)
-            .max(Comparator.comparingLong(ClusterState::version))
-            .orElse(null);
-    if (state == null) {
+    if (latestState == null) {
       return List.of(
           "No directory has a copy of the cluster state, so it is unknown which nodes hold records");
     }
-    Map<String, List<Integer>> partitionsByRequirement = new LinkedHashMap<>();
-    for (int partition = 0; partition < state.partitions().size(); partition++) {
-      Membership membership = state.getMembership(partition);
-      List<String> absentNodeIds =
-          membership.members().stream()
-              .filter(member -> !hasCurrentDirectory(member, state))
-              .map(Member::nodeId)
-              .toList();
-      int missingCount =
-          membership.getQuorumSize() - (membership.members().size() - absentNodeIds.size());
-      if (missingCount > 0) {
+    Map<List<String>, List<Integer>> partitionsByRequirement = new LinkedHashMap<>();
+    for (int partition = 0; partition < missingNodeIds.size(); partition++) {
+      if (!missingNodeIds.get(partition).isEmpty()) {
         partitionsByRequirement
-            .computeIfAbsent(missingCount + " of nodeIds=" + absentNodeIds, _ -> new ArrayList<>())
+            .computeIfAbsent(missingNodeIds.get(partition), _ -> new ArrayList<>())
             .add(partition);
       }
     }
     return partitionsByRequirement.entrySet().stream()
         .map(
             entry ->
-                "Logs and records of partitions=%s may be missing: they need the intact, current directories of %s"
+                "Logs and records of partitions=%s may be missing: they need the intact, current directories of nodeIds=%s"
                     .formatted(entry.getValue(), entry.getKey()))
         .toList();
   }
 
-  private boolean hasCurrentDirectory(Member member, ClusterState state) {
-    return !member.isLost()
-        && stores.values().stream()
-            .anyMatch(
-                store ->
-                    store.getNodeId().equals(member.nodeId())
-                        && !store.hasLostState()
-                        && store.getIncarnation() >= state.getNode(member.nodeId()).incarnation());
+  /**
+   * Returns false if the other directories are complete for the partition, and a restart of the
+   * cluster would not read this one.
+   */
+  boolean isSource(OfflineStore store, int partition) {
+    if (latestState == null || !missingNodeIds.get(partition).isEmpty()) {
+      return true;
+    }
+    Membership membership = latestState.getMembership(partition);
+    return isCurrent(store, latestState)
+        && membership.members().stream()
+            .anyMatch(member -> !member.isLost() && member.nodeId().equals(store.getNodeId()));
+  }
+
+  /**
+   * R21, as after a restart of every node: a disk proves nothing about its own age, so each quorum
+   * of the commit set needs all its directories. One that is damaged or provably old counts as
+   * lost.
+   */
+  private List<String> listMissingNodes(Membership stored, ClusterState state) {
+    Membership membership = stored.isInitialized() ? stored : stored.includeLastVoters();
+    for (CommitSet.Entry entry : membership.commitSet().entries()) {
+      boolean isLost =
+          hasDirectory(entry.nodeId(), _ -> true) && !hasCurrentDirectory(entry.nodeId(), state);
+      membership = membership.restartNode(entry.zoneIndex(), entry.nodeId(), isLost);
+    }
+    return membership.listUncoveredNodes(nodeId -> hasCurrentDirectory(nodeId, state)).stream()
+        .filter(nodeId -> stored.isLostMember(nodeId) || !hasCurrentDirectory(nodeId, state))
+        .toList();
+  }
+
+  private boolean hasCurrentDirectory(String nodeId, ClusterState state) {
+    return hasDirectory(nodeId, store -> isCurrent(store, state));
+  }
+
+  private boolean hasDirectory(String nodeId, Predicate<OfflineStore> filter) {
+    return stores.values().stream()
+        .anyMatch(store -> store.getNodeId().equals(nodeId) && filter.test(store));
+  }
+
+  private static boolean isCurrent(OfflineStore store, ClusterState state) {
+    NodeInfo node = state.nodes().get(store.getNodeId());
+    return node != null && !store.hasLostState() && store.getIncarnation() >= node.incarnation();
   }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +32,13 @@ final class RecordExporter {
    * One line of an export.
    *
    * @param sequence null if no given directory has a metadata entry that lists the segment
-   * @param payloadBase64 null in the only line of a log without records, which has its end sequence
+   * @param payloadBase64 null in the last line of a log without readable records, which has its end
+   *     sequence
    * @param timestampMillis 0 if the record has none
    * @param index the record's offset in the segment
    * @param committed false if these disks do not prove a commit; it may still have been
    *     acknowledged
+   * @param truncated true if the record is below the log's truncation point, but not yet released
    */
   @SuppressWarnings("ArrayRecordComponent") // Only serialized.
   record ExportedRecord(
@@ -45,6 +48,7 @@ final class RecordExporter {
       int segmentOrdinal,
       long index,
       boolean committed,
+      boolean truncated,
       long timestampMillis,
       byte @Nullable [] payloadBase64) {}
 
@@ -52,9 +56,19 @@ final class RecordExporter {
   private final Map<LogName, List<ReplicaState>> metadataStatesByName = new HashMap<>();
   private final Set<String> problems = new LinkedHashSet<>();
   private final Consumer<ExportedRecord> output;
-  private long exportedCount;
+  private final BiPredicate<OfflineStore, Integer> isSource;
+  private long readableCount;
 
-  RecordExporter(List<OfflineStore> stores, String prefix, Consumer<ExportedRecord> output) {
+  /**
+   * @param isSource whether a store's uncommitted state counts in a partition, as it would in a
+   *     join
+   */
+  RecordExporter(
+      List<OfflineStore> stores,
+      BiPredicate<OfflineStore, Integer> isSource,
+      String prefix,
+      Consumer<ExportedRecord> output) {
+    this.isSource = isSource;
     this.output = output;
     for (OfflineStore store : stores) {
       for (StoredLog log : store.listLogs()) {
@@ -110,6 +124,7 @@ final class RecordExporter {
     replicasById.values().stream()
         .flatMap(List::stream)
         .filter(replica -> replica.log().getId().isMetadataLog())
+        .filter(replica -> getPosition(replica).equals(replica.log().getState().position()))
         .forEach(replica -> metadataStates.add(replica.log().getState()));
     MetadataEntry entry =
         loadArchives(
@@ -128,51 +143,108 @@ final class RecordExporter {
             ReplicaAgreement.compareEntries(name, entry, decodeEntry(name, state), replicasById);
       }
     }
-    long initialCount = exportedCount;
+    long initialCount = readableCount;
     int initialProblemCount = problems.size();
     Map<QuorumLogId, Segment> segmentsById = new HashMap<>();
     entry.segments().forEach(segment -> segmentsById.put(segment.getId(name), segment));
     segmentsById.keySet().forEach(id -> replicasById.putIfAbsent(id, List.of()));
+    long releasedSequence = computeReleasedSequence(name, entry, replicasById);
+    long startSequence =
+        Math.max(releasedSequence, computeTruncationPoint(name, entry, replicasById));
     for (var segmentReplicas : replicasById.entrySet()) {
       QuorumLogId id = segmentReplicas.getKey();
       List<Replica> replicas = segmentReplicas.getValue();
       if (contradiction == null
           && !id.isMetadataLog()
           && !id.isArchive()
-          && replicas.stream().noneMatch(replica -> replica.log().getState().isDeleted())
+          && !hasTombstone(replicas)
           && (segmentsById.containsKey(id)
               || isNewerThanEntry(id, entry)
-              || entry.findArchive(archive -> archive.containsEpoch(id.epoch())) != null)) {
-        long truncationPoint = Math.min(entry.committedTruncationPoint(), entry.retainedSequence());
-        contradiction = exportSegment(id, segmentsById.get(id), truncationPoint, replicas);
+              || entry.findArchive(
+                      archive ->
+                          archive.containsEpoch(id.epoch())
+                              && archive.hasSegmentsFrom(releasedSequence))
+                  != null)) {
+        contradiction =
+            exportSegment(id, segmentsById.get(id), releasedSequence, startSequence, replicas);
       }
     }
     if (contradiction != null) {
       problems.add(
           "The directories hold two histories of log=%s: %s. Export each history's directories separately."
               .formatted(name, contradiction));
-    } else if (exportedCount == initialCount && problems.size() == initialProblemCount) {
-      exportEndSequence(name, entry, replicasById);
+    } else if (readableCount == initialCount && problems.size() == initialProblemCount) {
+      exportEndSequence(name, entry, startSequence);
     }
   }
 
-  /** Lets an import continue the sequences of a log whose records are all truncated. */
-  private void exportEndSequence(
+  /** R20: a lost or former member's position counts only as far as it is committed. */
+  private Position getPosition(Replica replica) {
+    ReplicaState state = replica.log().getState();
+    return isSource.test(replica.store(), replica.log().getId().partition())
+        ? state.position()
+        : state.commit();
+  }
+
+  /** R3 and R18: returns the position that a restart of the cluster would commit. */
+  private Position computeTail(List<Replica> replicas) {
+    return replicas.stream().map(this::getPosition).reduce(Position.ZERO, Position::max);
+  }
+
+  /** R14: the greater of the entry's truncation point and the open segment's. */
+  private long computeTruncationPoint(
       LogName name, MetadataEntry entry, Map<QuorumLogId, List<Replica>> replicasById) {
     Segment segment = entry.findOpenSegment();
-    if (segment != null) {
-      long index = entry.getKnownEndSequence() - segment.startSequence();
+    if (segment == null) {
+      return entry.truncationPoint();
+    }
+    List<Replica> replicas = replicasById.getOrDefault(segment.getId(name), List.of());
+    if (hasTombstone(replicas)) {
+      problems.add(
+          "No given directory has the metadata entry that follows segment=" + segment.getId(name));
+    }
+    return Math.max(
+        entry.truncationPoint(),
+        segment.getTruncationPoint(computeTail(replicas).truncationIndex()));
+  }
+
+  /**
+   * R26: segments are trimmed and deleted in any order, so one released record proves that no
+   * consumer needs an earlier one.
+   */
+  private static long computeReleasedSequence(
+      LogName name, MetadataEntry entry, Map<QuorumLogId, List<Replica>> replicasById) {
+    long sequence = entry.retainedSequence();
+    for (Segment segment : entry.segments()) {
       for (Replica replica : replicasById.getOrDefault(segment.getId(name), List.of())) {
-        index = Math.max(index, replica.log().getState().commit().end());
+        ReplicaState state = replica.log().getState();
+        long releasedCount =
+            state.isDeleted() ? segment.endSequence() - segment.startSequence() : state.trimIndex();
+        if (releasedCount > 0) {
+          sequence = Math.max(sequence, segment.startSequence() + releasedCount);
+        }
       }
+    }
+    return sequence;
+  }
+
+  private static boolean hasTombstone(List<Replica> replicas) {
+    return replicas.stream().anyMatch(replica -> replica.log().getState().isDeleted());
+  }
+
+  /** Lets an import continue the sequences of a log whose records are all truncated. */
+  private void exportEndSequence(LogName name, MetadataEntry entry, long endSequence) {
+    Segment segment = entry.findOpenSegment();
+    if (segment != null) {
       output.accept(
           new ExportedRecord(
               name.toString(),
-              segment.startSequence() + index,
+              endSequence,
               segment.epoch(),
               segment.ordinal(),
-              index,
-              true,
+              endSequence - segment.startSequence(),
+              /* committed= */ true,
+              /* truncated= */ false,
               0,
               null));
     }
@@ -184,10 +256,7 @@ final class RecordExporter {
       return MetadataEntry.NONE;
     }
     try {
-      MetadataEntry entry = MetadataEntryCodec.decode(record.copyPayloads().getFirst());
-      return state.commit().equals(state.position())
-          ? entry.confirmTruncation(entry.truncationPoint())
-          : entry;
+      return MetadataEntryCodec.decode(record.copyPayloads().getFirst());
     } catch (MalformedDataException e) {
       problems.add("Metadata entry is invalid: log=%s. %s".formatted(name, e.getMessage()));
       return MetadataEntry.NONE;
@@ -249,23 +318,23 @@ final class RecordExporter {
 
   /** Returns the contradiction at which the export stopped, or null. */
   private @Nullable String exportSegment(
-      QuorumLogId id, @Nullable Segment segment, long truncationPoint, List<Replica> replicas) {
-    long index = segment == null ? 0 : Math.max(0, truncationPoint - segment.startSequence());
-    Position commit = segment == null ? Position.ZERO : segment.getCommit(truncationPoint);
-    Position tail = commit;
+      QuorumLogId id,
+      @Nullable Segment segment,
+      long releasedSequence,
+      long startSequence,
+      List<Replica> replicas) {
+    long index = segment == null ? 0 : Math.max(0, releasedSequence - segment.startSequence());
+    Position commit = segment == null ? Position.ZERO : segment.getCommit(0);
     for (Replica replica : replicas) {
       index = Math.max(index, replica.log().getState().trimIndex());
       commit = Position.max(commit, replica.log().getState().commit());
-      tail = Position.max(tail, replica.log().getState().position());
     }
-    if (segment == null && tail.end() > index) {
+    // A record after the known commit position may have been acknowledged too. One beyond a later
+    // epoch's marker is absent, although a replica may still store it.
+    long endIndex = Position.max(commit, computeTail(replicas)).end();
+    if (segment == null && endIndex > index) {
       problems.add("No given directory has the sequences of segment=" + id);
     }
-    // A record beyond a settled end is absent, although a replica may still store it.
-    boolean isSettled = commit.epoch() > id.epoch() || (segment != null && segment.isClosed());
-    long endIndex = isSettled ? commit.end() : Long.MAX_VALUE;
-    // A record after the known commit position may have been acknowledged too.
-    long requiredEndIndex = isSettled ? commit.end() : tail.end();
     while (index < endIndex) {
       long startIndex = index;
       Replica source =
@@ -273,10 +342,10 @@ final class RecordExporter {
               .min(Comparator.comparingLong(replica -> replica.log().findStoredIndex(startIndex)))
               .orElse(null);
       index = source == null ? Long.MAX_VALUE : source.log().findStoredIndex(startIndex);
-      if (startIndex < Math.min(index, requiredEndIndex)) {
+      if (startIndex < Math.min(index, endIndex)) {
         problems.add(
             "Records are in no given directory: segment=%s indexes=[%d,%d)"
-                .formatted(id, startIndex, Math.min(index, requiredEndIndex)));
+                .formatted(id, startIndex, Math.min(index, endIndex)));
       }
       if (source == null || index >= endIndex) {
         break;
@@ -292,7 +361,9 @@ final class RecordExporter {
           .copyRecords(
               id.getTimestampBytes(),
               (recordIndex, payload, timestampMillis) -> {
-                exportedCount++;
+                boolean isTruncated =
+                    segment != null && segment.startSequence() + recordIndex < startSequence;
+                readableCount += isTruncated ? 0 : 1;
                 output.accept(
                     new ExportedRecord(
                         id.name().toString(),
@@ -301,6 +372,7 @@ final class RecordExporter {
                         id.ordinal(),
                         recordIndex,
                         recordIndex < commitEnd,
+                        isTruncated,
                         timestampMillis,
                         payload));
               });

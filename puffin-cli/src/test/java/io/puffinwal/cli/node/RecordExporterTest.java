@@ -123,7 +123,10 @@ class RecordExporterTest {
     List<Byte> payloads = new ArrayList<>();
     var exporter =
         new RecordExporter(
-            List.of(stores), "", record -> payloads.add(requireNonNull(record.payloadBase64())[0]));
+            List.of(stores),
+            (_, _) -> true,
+            "",
+            record -> payloads.add(requireNonNull(record.payloadBase64())[0]));
     assertThat(exporter.exportRecords())
         .zipSatisfy(
             expectedProblems, (problem, expected) -> assertThat(problem).contains(expected));
@@ -161,7 +164,9 @@ class RecordExporterTest {
 
   private static List<String> exportLogNames(OfflineStore... stores) {
     List<String> logNames = new ArrayList<>();
-    var exporter = new RecordExporter(List.of(stores), "", record -> logNames.add(record.log()));
+    var exporter =
+        new RecordExporter(
+            List.of(stores), (_, _) -> true, "", record -> logNames.add(record.log()));
     assertThat(exporter.exportRecords())
         .hasSameSizeAs(logNames)
         .allMatch(problem -> problem.contains("the sequences of"));

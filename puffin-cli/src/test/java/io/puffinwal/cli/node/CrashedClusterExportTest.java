@@ -1,0 +1,286 @@
+package io.puffinwal.cli.node;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.cli.node.RecordExporter.ExportedRecord;
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.ClusterSettings;
+import io.puffinwal.simulation.cluster.SimulatedCluster;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.runtime.Scheduler;
+import io.puffinwal.simulation.workload.Operation;
+import io.puffinwal.simulation.workload.RandomWorkload;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import io.puffinwal.storage.disk.MemoryDisk;
+import io.puffinwal.storage.engine.OfflineStore;
+import io.puffinwal.testing.ManualLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Exports the disks of simulated clusters, and checks the result as the oracle checks a reader. */
+@Tag("slow")
+class CrashedClusterExportTest {
+  private record Export(List<String> problems, List<ExportedRecord> lines) {
+    /** Returns the lines that an import uses. */
+    List<ExportedRecord> selectLines(LogHistory log) {
+      return lines.stream()
+          .filter(line -> line.log().equals(log.getName()) && !line.truncated())
+          .toList();
+    }
+  }
+
+  private Scheduler scheduler;
+  private SimulatedCluster cluster;
+  private LogHistory log;
+
+  @RepeatedTest(150)
+  void everyLogHasTheRangeAndRecordsThatItsReadersSaw(RepetitionInfo repetition)
+      throws IOException {
+    int seed = repetition.getCurrentRepetition();
+    startCluster(seed, 1 + seed % 2);
+    IntStream.range(0, 3).forEach(_ -> startClient());
+    List<LogHistory> logs = List.of(log, cluster.getOracle().getLog("log1"));
+    new RandomWorkload(scheduler, cluster::listClients, logs, 300, 1 << 20).start();
+    runMillis(scheduler.getRandom().nextInt(1_000, 4_000));
+    // Notices that a writer's crash would lose.
+    MessageType lostType =
+        scheduler
+            .getRandom()
+            .pickElement(List.of(MessageType.TRIM, MessageType.DELETE, MessageType.COMMIT));
+    cluster.getNetwork().addDropFilter(delivery -> delivery.getProtocolType() == lostType);
+    runMillis(scheduler.getRandom().nextInt(1, 1_000));
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+
+    Export export = exportDisks(snapshotDisks(cluster.listNodes()));
+
+    assertThat(export.problems).isEmpty();
+    logs.forEach(history -> checkLog(history, export.selectLines(history)));
+    // The next step throws the violation that a check has reported.
+    runMillis(1);
+  }
+
+  @Test
+  void marksTheTruncatedRecordsThatAConsumerHolds() throws IOException {
+    startCluster(1, 1);
+    var consumer = cluster.getOracle().getConsumer("feed", "log");
+    waitForValue(startClient().openConsumer(consumer, _ -> {})).close();
+    waitForValue(appendRecords(3).truncateLog(2));
+
+    Export export = exportDisks(snapshotDisks(cluster.listNodes()));
+
+    assertThat(export.problems).isEmpty();
+    assertThat(export.lines).map(ExportedRecord::truncated).containsExactly(true, true, false);
+  }
+
+  @Test
+  void omitsADeletedLogWhoseDisksLackTheCommitAndTheTombstones() throws IOException {
+    startCluster(1, 1);
+    SimulatedWriter writer = appendRecords(3);
+    cluster
+        .getNetwork()
+        .addDropFilter(
+            delivery ->
+                List.of(MessageType.COMMIT, MessageType.DELETE)
+                    .contains(delivery.getProtocolType()));
+    waitForValue(writer.deleteLog());
+
+    Export export = exportDisks(snapshotDisks(cluster.listNodes()));
+
+    assertThat(export).isEqualTo(new Export(List.of(), List.of()));
+  }
+
+  @Test
+  void ignoresAFailedDeletionThatOnlyAReplacedNodeStores() throws IOException {
+    startCluster(1, 2);
+    SimulatedWriter writer = appendRecords(3);
+    SimulatedNode node =
+        findVoter(cluster.getState().getMetadataLogId(LogName.of(log.getName())).partition());
+    cluster
+        .getNetwork()
+        .addDropFilter(
+            delivery ->
+                List.of(MessageType.APPEND, MessageType.RELAY).contains(delivery.getProtocolType())
+                    && delivery.receiver().getHost() != node.getHost());
+    var _ = writer.deleteLog();
+    runMillis(100);
+    node.losePower();
+    cluster.getNetwork().killProcess(writer.getClient().getProcess(), true);
+    runMillis(20_000);
+
+    Export export = exportDisks(snapshotDisks(cluster.listNodes()));
+
+    assertThat(export.problems).isEmpty();
+    assertThat(export.selectLines(log)).hasSize(3);
+  }
+
+  @Test
+  void reportsThatAMajorityMayIncludeAnOlderCopy() throws IOException {
+    startCluster(1, 1);
+    appendRecords(1);
+    List<SimulatedNode> nodes = cluster.listNodes();
+    nodes.get(1).losePower();
+    Map<String, MemoryDisk.Snapshot> disks = snapshotDisks(nodes.subList(0, 2));
+    appendRecords(1);
+
+    assertThat(exportDisks(disks).problems)
+        .singleElement()
+        .asString()
+        .contains("directories of nodeIds=[" + nodes.get(2).getId());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Older copies of all directories equal those of a cluster that stopped then",
+      withExceptions = AssertionError.class)
+  void reportsThatAllDirectoriesAreOlderCopies() throws IOException {
+    startCluster(1, 1);
+    appendRecords(1);
+    Map<String, MemoryDisk.Snapshot> disks = snapshotDisks(cluster.listNodes());
+    appendRecords(1);
+
+    assertThat(exportDisks(disks).problems).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A deleted log has no line, so its sequences start at 0 again after an import",
+      withExceptions = AssertionError.class)
+  void statesTheEndOfADeletedLog() throws IOException {
+    startCluster(1, 1);
+    waitForValue(appendRecords(3).deleteLog());
+
+    assertThat(exportDisks(snapshotDisks(cluster.listNodes())).lines)
+        .map(ExportedRecord::sequence)
+        .containsExactly(3L);
+  }
+
+  private static void checkLog(LogHistory history, List<ExportedRecord> lines) {
+    LogHistory.Bounds bounds = history.getBounds();
+    if (lines.isEmpty()) {
+      history.checkNotFound(bounds);
+      return;
+    }
+    List<LogRecord> records =
+        lines.stream()
+            .filter(line -> line.payloadBase64() != null)
+            .map(
+                line ->
+                    new LogRecord(
+                        requireNonNull(line.sequence()),
+                        line.epoch(),
+                        requireNonNull(line.payloadBase64()),
+                        line.timestampMillis()))
+            .toList();
+    long startSequence = requireNonNull(lines.getFirst().sequence());
+    assertThat(lines).hasSize(Math.max(1, records.size()));
+    assertThat(startSequence + records.size()).isGreaterThanOrEqualTo(bounds.endSequence());
+    int provenCount =
+        (int)
+            lines.stream()
+                .filter(line -> line.payloadBase64() != null)
+                .filter(
+                    line ->
+                        line.committed() || requireNonNull(line.sequence()) < bounds.endSequence())
+                .count();
+    history.checkRecords(startSequence, records.subList(0, provenCount));
+    // The lines do not name the latest epoch, which may have no record.
+    history.checkRange(
+        bounds,
+        new LogRange(history.getMaxSealEpoch(), startSequence, startSequence + provenCount));
+    for (int index = provenCount; index < records.size(); index++) {
+      LogRecord record = records.get(index);
+      assertThat(record.sequence()).isEqualTo(startSequence + index);
+      assertThat(history.listAcceptedAppends())
+          .as("appends in flight, one of which is %s", record)
+          .anyMatch(
+              append ->
+                  append.getOutcome() == null
+                      && append.getSequence() == record.sequence()
+                      && Arrays.equals(append.getPayload(), record.payload()));
+    }
+  }
+
+  private void startCluster(long seed, int nodesPerZone) {
+    scheduler = new Scheduler(seed, null);
+    cluster =
+        new SimulatedCluster(
+            scheduler, ClusterSettings.createDefault(nodesPerZone).withPartitionCount(4));
+    log = cluster.getOracle().getLog("log0");
+    waitUntil(cluster::hasAllVoters);
+    runMillis(500);
+  }
+
+  private SimulatedNode findVoter(int partition) {
+    return cluster.getNode(
+        cluster.getState().getMembership(partition).members().getFirst().nodeId());
+  }
+
+  private SimulatedClient startClient() {
+    return cluster.startClient(0, _ -> {});
+  }
+
+  private SimulatedWriter appendRecords(int count) {
+    SimulatedWriter writer = waitForValue(startClient().openWriter(log, 0));
+    IntStream.range(0, count).forEach(_ -> writer.appendRecord(100));
+    waitUntil(() -> writer.getPendingCount() == 0);
+    return writer;
+  }
+
+  private <T> T waitForValue(Operation<T> operation) {
+    waitUntil(operation::isDone);
+    return operation.getValue();
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    if (!scheduler.runUntil(condition, Duration.ofSeconds(60))) {
+      throw new IllegalStateException("The condition did not hold within 60 simulated seconds");
+    }
+  }
+
+  private void runMillis(long millis) {
+    scheduler.runFor(Duration.ofMillis(millis));
+  }
+
+  private static Map<String, MemoryDisk.Snapshot> snapshotDisks(List<SimulatedNode> nodes) {
+    Map<String, MemoryDisk.Snapshot> disks = new LinkedHashMap<>();
+    nodes.forEach(node -> disks.put(node.getId(), node.getDisk().createSnapshot()));
+    return disks;
+  }
+
+  private Export exportDisks(Map<String, MemoryDisk.Snapshot> disks) throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    Map<Path, OfflineStore> stores = new LinkedHashMap<>();
+    for (var snapshot : disks.entrySet()) {
+      MemoryDisk disk = new MemoryDisk(random, cluster.getSettings().blockBytes());
+      disk.restoreSnapshot(snapshot.getValue());
+      stores.put(Path.of(snapshot.getKey()), new OfflineStore(disk.open(new ManualLoop(random))));
+    }
+    ExportSources sources = new ExportSources(stores);
+    List<String> problems = new ArrayList<>(sources.listCoverageProblems());
+    List<ExportedRecord> lines = new ArrayList<>();
+    problems.addAll(
+        new RecordExporter(List.copyOf(stores.values()), sources::isSource, "", lines::add)
+            .exportRecords());
+    return new Export(problems, lines);
+  }
+}
