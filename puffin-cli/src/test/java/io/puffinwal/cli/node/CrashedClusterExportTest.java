@@ -120,7 +120,7 @@ class CrashedClusterExportTest {
         .addDropFilter(
             delivery ->
                 List.of(MessageType.APPEND, MessageType.RELAY).contains(delivery.getProtocolType())
-                    && delivery.receiver().getHost() != node.getHost());
+                    && !delivery.receiver().getHost().equals(node.getHost()));
     var _ = writer.deleteLog();
     runMillis(100);
     node.losePower();
