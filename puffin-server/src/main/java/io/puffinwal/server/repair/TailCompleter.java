@@ -27,9 +27,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,10 @@ final class TailCompleter {
   private final NodeContext context;
   private final ReplicaTable table;
   private final Duration minRecoveryDelay;
-  private final LinkedHashSet<Replica> waitingReplicas = new LinkedHashSet<>();
+
+  /** Each maps to true if only the scan has asked for its relay. */
+  private final SequencedMap<Replica, Boolean> waitingReplicas = new LinkedHashMap<>();
+
   private final Set<Replica> runningReplicas = new HashSet<>();
 
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
@@ -93,8 +97,12 @@ final class TailCompleter {
   }
 
   void completeTail(@Nullable Replica replica) {
+    completeTail(replica, /* isOptional= */ false);
+  }
+
+  private void completeTail(@Nullable Replica replica, boolean isOptional) {
     if (replica != null && hasUncommittedTail(replica) && !runningReplicas.contains(replica)) {
-      waitingReplicas.add(replica);
+      waitingReplicas.merge(replica, isOptional, Boolean::logicalAnd);
       startWaitingCompletions();
     }
   }
@@ -155,7 +163,7 @@ final class TailCompleter {
         && (stalled == null
             || !new BlockedTail(replica.getState(), replica.getPartition().getGeneration())
                 .equals(stalled.blocked))) {
-      completeTail(replica);
+      completeTail(replica, /* isOptional= */ true);
     }
   }
 
@@ -185,10 +193,11 @@ final class TailCompleter {
 
   private void startWaitingCompletions() {
     while (runningReplicas.size() < MAX_RUNNING_COUNT && !waitingReplicas.isEmpty()) {
-      Replica replica = waitingReplicas.removeFirst();
+      Map.Entry<Replica, Boolean> first = waitingReplicas.pollFirstEntry();
+      Replica replica = first.getKey();
       if (!replica.isRemoved() && replica.getPartition().isVoter() && hasUncommittedTail(replica)) {
         runningReplicas.add(replica);
-        new Completion(replica).start();
+        new Completion(replica, first.getValue()).start();
       }
     }
   }
@@ -229,6 +238,7 @@ final class TailCompleter {
     private final ReplicaState state;
     private final CommitTracker tracker;
     private final long generation;
+    private final boolean isOptional;
     private int outstandingCount;
 
     /** The voters, this one included, that have answered and acknowledge no later position. */
@@ -241,8 +251,9 @@ final class TailCompleter {
     private boolean isRetryable;
     private boolean isFinished;
 
-    Completion(Replica replica) {
+    Completion(Replica replica, boolean isOptional) {
       this.replica = replica;
+      this.isOptional = isOptional;
       partition = replica.getPartition();
       state = replica.getState();
       generation = partition.getGeneration();
@@ -298,7 +309,7 @@ final class TailCompleter {
               state.position().truncationIndex());
       outstandingCount++;
       channel.request(
-          new Relay(table.getNodeId(), table.getTombstoneGeneration(), append),
+          new Relay(table.getNodeId(), table.getTombstoneGeneration(), append, isOptional),
           NodePool.PEER_REQUEST_TIMEOUT,
           response -> handleResponse(zoneIndex, response));
     }

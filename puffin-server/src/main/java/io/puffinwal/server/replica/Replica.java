@@ -33,6 +33,9 @@ public final class Replica {
   /** The handle of the live path, from the first binding on. */
   long handle = LiveLogs.NO_HANDLE;
 
+  /** The end of the last records that a relay added while live ones were refused. */
+  long overLimitEndIndex;
+
   long exceededLimitBytes;
   boolean isLivePathSuspended;
 

@@ -70,8 +70,12 @@ public final class ReplicaService {
 
   private void handleAppend(Session session, long requestId, Append append) {
     Result admission = table.checkAdmission(append.id(), append.confirmedTombstoneGeneration());
-    boolean isLive = append.epoch() == append.id().epoch() && !append.id().isArchive();
-    respondToAppend(session, requestId, append, admission, isLive);
+    respondToAppend(session, requestId, append, admission, isFromWriter(append));
+  }
+
+  /** Returns true if the append extends a segment in the epoch that created it. */
+  private static boolean isFromWriter(Append append) {
+    return append.epoch() == append.id().epoch() && !append.id().isArchive();
   }
 
   /** See {@link FrameService.EntryExecutor}. */
@@ -102,6 +106,7 @@ public final class ReplicaService {
         requestId,
         relay.append(),
         relay.nodeId(),
+        relay.isOptional() && isFromWriter(relay.append()),
         () ->
             relay.tombstoneGeneration() < table.getTombstoneGeneration()
                 ? Result.EXPIRED_GENERATION
@@ -116,6 +121,7 @@ public final class ReplicaService {
         requestId,
         marker,
         request.holderNodeId(),
+        /* isLive= */ false,
         () -> table.checkAdmission(marker.id(), marker.confirmedTombstoneGeneration()));
   }
 
@@ -128,6 +134,7 @@ public final class ReplicaService {
       long requestId,
       Append append,
       String holderNodeId,
+      boolean isLive,
       Supplier<Result> admission) {
     Result result = admission.get();
     AppendResponse response =
@@ -136,9 +143,13 @@ public final class ReplicaService {
             result == Result.OK ? table.findReplica(append.id()) : null,
             append,
             result,
-            /* isLive= */ false);
-    if (response.result() != Result.GAP || append.records().count() > 0) {
-      durability.respondWhenDurable(table.findReplica(append.id()), session, requestId, response);
+            isLive);
+    Replica replica = table.findReplica(append.id());
+    if (response.result() != Result.GAP
+        || append.records().count() > 0
+        || (isLive
+            && refusesLiveRecords(append.id(), replica, ReplicaTable.getStateOrEmpty(replica)))) {
+      durability.respondWhenDurable(replica, session, requestId, response);
       return;
     }
     RequestScope scope = session.openRequest(requestId);
@@ -149,7 +160,7 @@ public final class ReplicaService {
           scope,
           fetched -> {
             scope.close();
-            respondToAppend(session, requestId, fetched, admission.get(), /* isLive= */ false);
+            respondToAppend(session, requestId, fetched, admission.get(), isLive);
           });
     }
   }
@@ -166,8 +177,9 @@ public final class ReplicaService {
   }
 
   /**
-   * A full node and a log at its limit refuse only live records. Archives, recovered and relayed
-   * tails use the node's reserve, while it lasts.
+   * A full node and a log at its limit refuse only live records. Archives, recovered tails and
+   * tails for which a reader waits use the node's reserve, while it lasts. The writer's repetition
+   * of such a tail is still refused, or it would send the next one.
    */
   private AppendResponse executeAppend(
       Session session,
@@ -195,17 +207,25 @@ public final class ReplicaService {
     RecordBatch records =
         result == Result.OK ? selectNewRecords(existing, append, previous, state) : NO_RECORDS;
     long exceededLimitBytes = isLive && existing != null ? existing.getExceededLimitBytes() : 0;
-    if (records.count() > 0
-        && (isLive
-            ? store.isFull()
-                || exceededLimitBytes != 0
-                || table.getLimit().refusesRecords(id, previous)
-            : store.isVolumeExhausted())) {
+    boolean repeatsRelay =
+        isLive
+            && result == Result.OK
+            && existing != null
+            && append.records().count() > 0
+            && append.records().firstIndex() < existing.overLimitEndIndex;
+    if ((records.count() > 0 || repeatsRelay)
+        && (isLive ? refusesLiveRecords(id, existing, previous) : store.isVolumeExhausted())) {
       result = Result.FULL;
       state = ReplicaRules.applyCommit(id, previous, append.commit());
       records = NO_RECORDS;
     }
     Replica replica = table.store(id, existing, previous, state, records);
+    if (!isLive
+        && records.count() > 0
+        && replica != null
+        && refusesLiveRecords(id, replica, state)) {
+      replica.overLimitEndIndex = records.getEndIndex();
+    }
     ReplicaAudit.auditAppend(session, append, previous, state);
     metrics.recordAppend(records.count(), records.getSizeBytes());
     countRefusal(result);
@@ -217,6 +237,13 @@ public final class ReplicaService {
         replica == null ? Position.ZERO : replica.getAcknowledged(state),
         replica != null && replica.isObserved(),
         result == Result.FULL ? exceededLimitBytes : 0);
+  }
+
+  private boolean refusesLiveRecords(
+      QuorumLogId id, @Nullable Replica replica, ReplicaState state) {
+    return store.isFull()
+        || (replica != null && replica.getExceededLimitBytes() != 0)
+        || table.getLimit().refusesRecords(id, state);
   }
 
   private static RecordBatch selectNewRecords(

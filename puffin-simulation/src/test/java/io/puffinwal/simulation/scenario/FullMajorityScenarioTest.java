@@ -1,0 +1,72 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.StorageFullException;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
+
+/**
+ * Zone A has space and the others are full. Its relays must not carry a writer's records past them.
+ */
+@Tag("slow")
+class FullMajorityScenarioTest extends Scenario {
+  @AfterEach
+  void addSpace() {
+    cluster.listNodes().forEach(node -> node.getDisk().setVolumeBytes(1L << 40));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void fullNodesStoreNoRelayedRecordThatNoReaderNeeds() {
+    SimulatedWriter writer = fillZonesBAndC();
+    AppendHistory append = sendRecords(writer, 1).getFirst();
+
+    runMillis(10_000);
+
+    assertThat(cluster.listNodes())
+        .filteredOn(node -> storesRecord(node, append))
+        .containsExactly(getVoter(ZONE_A));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void relayForAReaderDoesNotLetTheWriterContinue() {
+    SimulatedWriter writer = fillZonesBAndC();
+    SimulatedClient reader = startClient();
+    disconnect(reader, ZONE_C);
+    long endSequence = sendRecords(writer, 1).getFirst().getSequence() + 1;
+    runMillis(100);
+
+    for (int round = 0; round < 20; round++) {
+      assertThat(waitForValue(reader.getRange(log)).endSequenceExclusive()).isEqualTo(endSequence);
+      runMillis(500);
+      writer.appendRecord(100);
+    }
+
+    assertThat(writer.getLastRefusal()).isInstanceOf(StorageFullException.class);
+    addSpace();
+    waitUntil(() -> writer.getPendingCount() == 0);
+  }
+
+  private SimulatedWriter fillZonesBAndC() {
+    startCluster(1);
+    SimulatedWriter writer = openWriter();
+    List<SimulatedNode> nodes = List.of(getVoter(ZONE_B), getVoter(ZONE_C));
+    SimulatedWriter filler =
+        openAll(startClient(), List.of(cluster.getOracle().getLog("filler"))).getFirst();
+    commitRecords(writer, 1);
+    nodes.forEach(node -> node.getDisk().setVolumeBytes(0));
+    while (!nodes.stream().allMatch(node -> node.getStore().isFull())) {
+      filler.appendRecord(10_000);
+      runMillis(100);
+    }
+    killClient(filler.getClient());
+    assertThat(nodes).noneMatch(node -> node.getStore().isVolumeExhausted());
+    return writer;
+  }
+}
