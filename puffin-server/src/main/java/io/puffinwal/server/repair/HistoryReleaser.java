@@ -28,6 +28,10 @@ import java.util.TreeMap;
  *
  * <p>Records that this node lacks do not delay the release. It could not supply them, and if a
  * faulty writer announced them without sending them, no node ever will.
+ *
+ * <p>A release covers only the disk that the node had at that time. A node therefore asks the
+ * voters again before it removes replicas, and becomes a former member again if they lack its
+ * records.
  */
 final class HistoryReleaser {
 
@@ -51,7 +55,12 @@ final class HistoryReleaser {
   void scanPartition(Partition partition) {
     Membership membership = partition.getMembership();
     if (!membership.involvesNode(nodeId)) {
-      removeReplicas(partition);
+      if (partition.getReplicasAfter(null).isEmpty()) {
+        removeReplicas(partition);
+      } else if (membership.countVoters() >= membership.getQuorumSize()
+          && checkedPartitions.add(partition)) {
+        checkVoter(partition, membership, 0);
+      }
     } else if (membership.formerNodeIds().contains(nodeId)
         && membership.countVoters() == membership.members().size()
         && checkedPartitions.add(partition)) {
@@ -78,10 +87,18 @@ final class HistoryReleaser {
 
   private void checkVoter(Partition partition, Membership membership, int zoneIndex) {
     if (zoneIndex < membership.members().size()) {
-      checkNextPage(partition, membership, zoneIndex, new StoredRangeCursor(partition));
+      if (membership.members().get(zoneIndex).isVoter()) {
+        checkNextPage(partition, membership, zoneIndex, new StoredRangeCursor(partition));
+      } else {
+        checkVoter(partition, membership, zoneIndex + 1);
+      }
       return;
     }
     checkedPartitions.remove(partition);
+    if (!membership.involvesNode(nodeId)) {
+      removeReplicas(partition);
+      return;
+    }
     if (confirmedGenerations.isEmpty()) {
       context.loop().schedule(RELEASE_BATCH_DELAY.toNanos(), this::releaseConfirmedPartitions);
     }
@@ -98,15 +115,41 @@ final class HistoryReleaser {
         message -> {
           if (!(message instanceof CheckRangesResponse response
               && response.result() == Result.OK
-              && response.memberId() == voter.memberId()
-              && response.areRangesComplete())) {
+              && response.memberId() == voter.memberId())) {
             checkedPartitions.remove(partition);
+          } else if (!response.areRangesComplete()) {
+            offerRecords(partition, membership);
           } else if (response.isPartitionComplete() || !cursor.hasNextPage()) {
             checkVoter(partition, membership, zoneIndex + 1);
           } else {
             checkNextPage(partition, membership, zoneIndex, cursor);
           }
         });
+  }
+
+  /** Makes this node a source of repair, unless it is one. */
+  private void offerRecords(Partition partition, Membership checkedMembership) {
+    if (checkedMembership.involvesNode(nodeId)) {
+      checkedPartitions.remove(partition);
+    } else {
+      context
+          .cluster()
+          .update(
+              state -> addToFormerNodes(state, partition.getIndex()),
+              () -> checkedPartitions.remove(partition));
+    }
+  }
+
+  private ClusterState addToFormerNodes(ClusterState state, int partitionIndex) {
+    Membership membership = state.getMembership(partitionIndex);
+    if (membership.involvesNode(nodeId) || !state.nodes().containsKey(nodeId)) {
+      return state;
+    }
+    List<String> formerNodeIds = new ArrayList<>(membership.formerNodeIds());
+    formerNodeIds.add(nodeId);
+    List<Membership> partitions = new ArrayList<>(state.partitions());
+    partitions.set(partitionIndex, membership.withFormerNodeIds(formerNodeIds));
+    return state.withPartitions(partitions);
   }
 
   private void releaseConfirmedPartitions() {
