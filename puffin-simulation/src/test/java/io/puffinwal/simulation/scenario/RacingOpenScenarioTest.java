@@ -14,6 +14,9 @@ import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many distant clients open one log of a healthy cluster. */
 class RacingOpenScenarioTest extends Scenario {
@@ -65,6 +68,32 @@ class RacingOpenScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void simultaneousOpensLeaveAnOwner() {
     assertLogHasOwner(startOpens());
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R12: one refusal stops a writer, even if only a failed open has the higher epoch",
+      withExceptions = AssertionError.class)
+  void failedOpenAtAMinorityFencesNoLaterWriter() {
+    SimulatedClient failedOpener = startClient();
+    runMillis(500);
+    disconnect(failedOpener, ZONE_A, ZONE_B);
+    failedOpener.openWriter(log, 100);
+    runMillis(100);
+    killClient(failedOpener);
+    suspendRepair();
+    SimulatedClient successor = startClient();
+    Runnable reconnect = disconnect(successor, ZONE_C);
+    SimulatedWriter owner = waitForValue(successor.openWriter(log, 0));
+    reconnect.run();
+    runMillis(2000);
+
+    dropMessages(matchSender(successor).and(matchReceiverZones(ZONE_B)));
+    owner.rollSegment(0);
+    runMillis(2000);
+
+    assertThat(owner.isFenced()).isFalse();
   }
 
   private void assertNoOpenTimesOut() {
