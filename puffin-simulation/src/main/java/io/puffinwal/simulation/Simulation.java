@@ -56,6 +56,9 @@ public final class Simulation {
     random = scheduler.getRandom().split();
     profile = SeedProfile.drawProfile(random);
     ClusterSettings settings = RandomSettings.drawClusterSettings(random, profile);
+    if (settings.zoneCount() == 5 && seed % 4 == 0) {
+      settings = settings.withZoneCount(7);
+    }
     scheduler.writeTrace(profile, settings);
     RandomSource machineRandom = new RandomSource(~seed);
     double oldFraction = machineRandom.drawChance(0.25) ? machineRandom.nextDouble(0.1, 1) : 0;
