@@ -12,9 +12,11 @@ import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.workload.SimulatedClient;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -55,6 +57,37 @@ class ConsumerProgressScenarioTest extends DirectClientScenario {
     process.resume();
 
     appendToLogs(connectClient(), 1, 1);
+
+    assertThat(pollSequence(consumer, 0, 1, TIMEOUT)).hasSize(1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void ignoresTheFirstSequenceOfAnImportThatNeverCreatedItsLog() {
+    startCluster(1);
+    Runnable resumeRepair = suspendRepair();
+    SimulatedClient importer = startClient();
+    dropMessages(
+        matchSender(importer)
+            .and(matchType(MessageType.APPEND))
+            .and(matchReceiverZones(ZONE_B, ZONE_C)));
+    var _ =
+        connectClient(
+                importer.getProcess(),
+                network.createEndpoint(importer.getProcess()),
+                builder -> builder.setFirstSequences(Map.of("ledger/0", 1_000L)))
+            .openWriter("ledger/0");
+    runMillis(500);
+    killClient(importer);
+    SimulatedClient reader = startClient();
+    Runnable reconnect = disconnect(reader, ZONE_C);
+    LogConsumer consumer = openFeed(connectClient(reader.getProcess()));
+    runMillis(2_000);
+
+    SimulatedClient owner = startClient();
+    disconnect(owner, ZONE_A);
+    appendToLogs(connectClient(owner.getProcess()), 1, 1);
+    reconnect.run();
+    resumeRepair.run();
 
     assertThat(pollSequence(consumer, 0, 1, TIMEOUT)).hasSize(1);
   }

@@ -9,6 +9,7 @@ import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
+import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
@@ -160,6 +161,21 @@ final class PrefixFollower implements PartitionWatch.Listener {
       }
       startSequence = Math.max(getNextSequence(), cursorSequence);
       long removalVersion = metadataLog.cursors().getRemovalVersion();
+      if (metadataLog.commit().end() == 0 && entry.retainedSequence() > startSequence) {
+        // An import's first sequence is not final until an entry has committed.
+        reader
+            .reads()
+            .queryLog(
+                scope,
+                name,
+                LogQuery.Goal.ENTRY,
+                view -> skipReleased(view.entry(), removalVersion));
+      } else {
+        skipReleased(entry, removalVersion);
+      }
+    }
+
+    private void skipReleased(MetadataEntry entry, long removalVersion) {
       LongConsumer onStored = stored -> skipTo(stored, removalVersion);
       if (hasFailed) {
         reader.findStoredSequence(scope, name, entry, startSequence, onStored);
