@@ -87,6 +87,8 @@ public final class NodeSupervisor {
   private void restartServer() throws IOException {
     while (true) {
       LockSupport.parkNanos(backoff.computeNextDelayNanos(ThreadLocalRandom.current()));
+      // Only a collection frees the previous memory tier, and native memory never causes one.
+      System.gc();
       try {
         if (attemptStart(configLoader.get())) {
           return;

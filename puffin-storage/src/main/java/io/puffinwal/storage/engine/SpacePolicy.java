@@ -24,6 +24,12 @@ final class SpacePolicy {
   /** Space for the appends that arrive during a compaction pass and the checkpoint after it. */
   private static final long MAX_HEADROOM_BYTES = 2L << 30;
 
+  /**
+   * The appends that a node may have accepted when it learns that the volume is full. The reserve
+   * holds them, unless the capacity is too small to spare that much.
+   */
+  private static final long BACKLOG_BYTES = 10 << 20;
+
   private final StoreSettings settings;
   private final FilePool pool;
   private final long fileBytes;
@@ -72,7 +78,9 @@ final class SpacePolicy {
    * Returns the free files that keep the used space below the compaction limit on a full volume.
    */
   long getReserveBytes() {
-    return (LOOKAHEAD_FILE_COUNT + 5) * fileBytes + (3 * snapshotBytes & -fileBytes);
+    long backlogBytes = settings.capacityBytes() < 3 * BACKLOG_BYTES ? 0 : BACKLOG_BYTES;
+    return Math.max((LOOKAHEAD_FILE_COUNT + 5) * fileBytes, backlogBytes + 3 * fileBytes)
+        + (3 * snapshotBytes & -fileBytes);
   }
 
   long getCompactionLimitBytes() {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 
 /**
  * Reads ascending ranges of the journal, and the following windows meanwhile. A read error counts
@@ -21,12 +22,15 @@ final class JournalReader {
   @SuppressWarnings("ArrayRecordComponent")
   private record Window(long number, byte[] content, Supplier<List<Disk.ReadFailure>> failures) {}
 
+  private interface PartVisitor {
+    void visitPart(byte[] content, int index, int length);
+  }
+
   private final RetryingReader reader;
   private final StreamFiles files;
   private final long startOffset;
   private final int windowBytes;
   private final Window[] windows = new Window[4];
-  private final ByteBuf joinedRange = Unpooled.buffer();
   private long loadedNumber = -1;
 
   /** Reads nothing below {@code startOffset}. */
@@ -40,16 +44,33 @@ final class JournalReader {
 
   /** Returns a view that is valid until the next call. Bytes that no file has are zero. Blocks. */
   ByteBuf readRange(long offset, int length) throws IOException {
-    joinedRange.clear();
-    for (int done = 0; done < length; done = joinedRange.writerIndex()) {
-      byte[] content = loadWindow((offset + done) / windowBytes);
+    int index = (int) (offset % windowBytes);
+    return length <= windowBytes - index
+        ? Unpooled.wrappedBuffer(loadWindow(offset / windowBytes), index, length)
+        : copyRange(offset, length);
+  }
+
+  /** Returns the CRC32C of a range, which may be larger than the heap allows. Blocks. */
+  int computeCrc(long offset, int length) throws IOException {
+    CRC32C crc = new CRC32C();
+    visitParts(offset, length, crc::update);
+    return (int) crc.getValue();
+  }
+
+  /** Returns a copy of a range. Blocks. */
+  ByteBuf copyRange(long offset, int length) throws IOException {
+    ByteBuf copy = Unpooled.wrappedBuffer(new byte[length]).clear();
+    visitParts(offset, length, copy::writeBytes);
+    return copy;
+  }
+
+  private void visitParts(long offset, int length, PartVisitor visitor) throws IOException {
+    for (int done = 0; done < length; ) {
       int index = (int) ((offset + done) % windowBytes);
-      if (done == 0 && length <= windowBytes - index) {
-        return Unpooled.wrappedBuffer(content, index, length);
-      }
-      joinedRange.writeBytes(content, index, Math.min(length - done, windowBytes - index));
+      int partBytes = Math.min(length - done, windowBytes - index);
+      visitor.visitPart(loadWindow((offset + done) / windowBytes), index, partBytes);
+      done += partBytes;
     }
-    return joinedRange;
   }
 
   private byte[] loadWindow(long number) throws IOException {

@@ -1,8 +1,6 @@
 package io.puffinwal.storage.journal;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.storage.DiskMark;
@@ -95,10 +93,8 @@ public final class JournalScanner {
     BatchHeader lastHeader = null;
     for (BatchHeader header = findNextHeader(null); header != null; ) {
       boolean isDataIntact =
-          hasCrc(reader.readRange(header.getDataOffset(), header.dataBytes()), header.dataCrc());
-      ByteBuf entries =
-          Unpooled.wrappedBuffer(
-              ByteBufUtil.getBytes(reader.readRange(header.getEntryOffset(), header.entryBytes())));
+          reader.computeCrc(header.getDataOffset(), header.dataBytes()) == header.dataCrc();
+      ByteBuf entries = reader.copyRange(header.getEntryOffset(), header.entryBytes());
       BatchHeader nextHeader = findNextHeader(header);
       boolean wasDurable = nextHeader != null || header.offset() < recordedEndOffset;
       if (hasCrc(entries, header.entryCrc())

@@ -34,12 +34,13 @@ class FullNodeCheckpointTest {
 
   @Test
   void staysNearItsCapacityWhileTakeoversCopyAndTrimRecords() {
-    List<StoredLog> logs = fillStore(50, 6000);
+    List<StoredLog> logs = fillStore(100, 6000);
 
     for (int count = 0; count < 3000; count++) {
       StoredLog log = logs.get(fixture.random.nextInt(logs.size()));
       fixture.appendRecords(log, 4);
       fixture.trimLog(log, log.getState().trimIndex() + 4);
+      IntStream.range(0, 5).forEach(_ -> fixture.writeState(log, log.getState()));
       runPeriodically(count, 30);
 
       assertThat(fixture.store.getStatistics().usedBytes())

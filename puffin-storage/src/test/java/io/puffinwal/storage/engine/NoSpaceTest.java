@@ -3,12 +3,14 @@ package io.puffinwal.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operations that need space although the store's files already exist. */
 class NoSpaceTest {
@@ -74,6 +76,45 @@ class NoSpaceTest {
     fixture.restartAfterPowerLoss();
     assertThat(fixture.store.hasLostState()).isFalse();
     assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(0))).isEqualTo(2000);
+  }
+
+  /** Like a sparse file, a file that shares its blocks with a copy needs space for each write. */
+  @Test
+  @ExpectedToFail(
+      value = "A reserve that shares its blocks with a reflink copy or a snapshot is no reserve",
+      withExceptions = AssertionError.class)
+  void worksWithinItsReserveAfterAReflinkCopy() {
+    fixture.listFiles("free-").forEach(fixture.disk::makeSparse);
+    fixture.loop.runFor(Duration.ofSeconds(10));
+    fixture.disk.setVolumeBytes(fixture.disk.getTotalBytes());
+
+    StoredLog log = fixture.getOrCreateLog(0);
+    for (int epoch = 2; epoch < 1000; epoch++) {
+      fixture.writeState(log, log.getState().withPromise(epoch, epoch));
+      fixture.loop.runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(fixture.failures).isEmpty();
+  }
+
+  @Test
+  void writesTheAppendsThatItHasAcceptedWhenTheVolumeFills() {
+    StoreFixture small = new StoreFixture(1, StoreSettings.createDefault(64 << 20), 2000);
+    small.loop.runFor(Duration.ofSeconds(2));
+    small.disk.setVolumeBytes(small.disk.getTotalBytes());
+    StoredLog log = small.getOrCreateLog(0);
+
+    // A node reads appends until its backlog exceeds 8 MiB, and the last may have 2 MiB.
+    while (small.store.getWriteOffset() < 10 << 20) {
+      assertThat(small.store.isFull()).isFalse();
+      small.appendRecords(log, 100);
+    }
+    small.loop.runFor(Duration.ofSeconds(5));
+    small.trimLog(log, log.getState().position().end());
+    small.loop.runFor(Duration.ofSeconds(5));
+
+    assertThat(small.store.getDurableOffset()).isEqualTo(small.store.getWriteOffset());
+    assertThat(small.store.isFull()).isFalse();
   }
 
   private void assertAppendsAndTrimsSurviveARestart() {
