@@ -339,7 +339,7 @@ class FrameServiceTest {
 
     Failure failure = (Failure) client.getLastResponse();
     assertThat(failure.code()).isEqualTo(Failure.Code.UNSUPPORTED_VERSION);
-    assertThat(failure.description()).contains("clientVersions=1-1 nodeVersion=4");
+    assertThat(failure.description()).contains("clientVersions=1-1 nodeVersion=5");
     assertThat(client.isClosed()).isTrue();
   }
 
