@@ -24,7 +24,7 @@ public record AccessRule(String principal, Level right, String logPrefix) {
   }
 
   /** Returns true if this rule grants everything that {@code other} does. */
-  boolean includesRule(AccessRule other) {
+  public boolean includesRule(AccessRule other) {
     return principal.equals(other.principal)
         && right.includesLevel(other.right)
         && other.logPrefix.startsWith(logPrefix);

@@ -4,8 +4,8 @@ import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.usage.RetentionLimits;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -18,7 +18,9 @@ import org.slf4j.LoggerFactory;
  * is compared by content, so every way to replace it is noticed. Thread-safe.
  *
  * <p>The beginning of a YAML file is often valid by itself. Content is therefore used only after
- * two consecutive reads have returned it, and not if the {@link TruncationGuard} refuses it.
+ * two consecutive reads have returned it, and not if the {@link TruncationGuard} refuses it. A
+ * valid {@code access} list is applied even from a refused file, so that no other key delays a
+ * revocation.
  */
 public final class ConfigReloader {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfigReloader.class);
@@ -82,11 +84,20 @@ public final class ConfigReloader {
     }
     try {
       if (!source.text().equals(appliedText)) {
-        applyConfig(NodeConfigLoader.parseConfig(source));
+        NodeConfig candidate = NodeConfigLoader.parseConfig(source);
+        if ((candidate.tls() == null) != (initial.tls() == null)) {
+          // Plaintext has no access rules, so this file revokes none.
+          reportError(
+              new ConfigException(
+                  source.file() + ": tls: adding or removing this section needs a restart"));
+          return;
+        }
+        applyConfig(candidate);
       }
       error = storeSettings();
     } catch (RuntimeException e) {
       // No exception of the parser may end the polling.
+      applyAccessRules(source);
       reportError(e);
     }
   }
@@ -99,34 +110,42 @@ public final class ConfigReloader {
   }
 
   private void applyConfig(NodeConfig candidate) {
-    if ((candidate.tls() == null) != (initial.tls() == null)) {
-      throw new ConfigException(
-          candidate.source().file() + ": tls: adding or removing this section needs a restart");
-    }
-    try {
-      guard.checkLimits(candidate);
-    } catch (ConfigException e) {
-      // A revocation must not wait for the limits. A mere beginning of the rules is no edit.
-      if (Collections.indexOfSubList(applied.accessRules(), candidate.accessRules()) != 0) {
-        applyRules(candidate, applied.limits());
-        appliedText = null;
-      }
-      throw e;
-    }
-    applyRules(candidate, candidate.limits());
+    guard.acceptConfig(candidate);
+    applyRules(new Rules(candidate.accessRules(), candidate.limits()));
     appliedText = candidate.source().text();
   }
 
-  private void applyRules(NodeConfig candidate, RetentionLimits limits) {
-    guard.acceptConfig(candidate, limits);
-    applied = new Rules(candidate.accessRules(), limits);
+  /** Applies only the access rules of a refused file, if it has a valid list of them. */
+  private void applyAccessRules(ConfigSource source) {
+    List<AccessRule> rules;
+    try {
+      ConfigSection root = ConfigSection.parseKey(source, "access");
+      if (!root.hasKey("access")) {
+        return;
+      }
+      rules =
+          TruncationGuard.restrictLastRule(
+              root, NodeConfigLoader.readAccessRules(root, initial.tls()), applied.accessRules());
+    } catch (RuntimeException e) {
+      LOGGER.debug("The access rules of {} are unusable", source, e);
+      return;
+    }
+    if (!Set.copyOf(rules).equals(Set.copyOf(applied.accessRules()))) {
+      guard.acceptRules(rules);
+      applyRules(new Rules(rules, applied.limits()));
+      appliedText = null;
+    }
+  }
+
+  private void applyRules(Rules rules) {
+    applied = rules;
     storeSettings();
-    onChange.accept(applied);
+    onChange.accept(rules);
     LOGGER.info(
         "Reloaded {}: accessRuleCount={} limitCount={}. Other keys take effect at the next start",
-        candidate.source().file(),
-        candidate.accessRules().size(),
-        limits.maxBytesByPrefix().size());
+        initial.source().file(),
+        rules.accessRules().size(),
+        rules.limits().maxBytesByPrefix().size());
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.DumperOptions.FlowStyle;
 import org.yaml.snakeyaml.DumperOptions.ScalarStyle;
@@ -61,6 +62,19 @@ final class ConfigSection {
 
   /** Parses {@code source}, refusing a key that is duplicated or not in {@code knownKeys}. */
   static ConfigSection parseSource(ConfigSource source, List<String> knownKeys) {
+    return parseEntries(source, knownKeys, _ -> true);
+  }
+
+  /** Parses only the top-level {@code key}, so an error in any other key has no effect. */
+  static ConfigSection parseKey(ConfigSource source, String key) {
+    return parseEntries(
+        source,
+        List.of(key),
+        entry -> entry.getKeyNode() instanceof ScalarNode name && name.getValue().equals(key));
+  }
+
+  private static ConfigSection parseEntries(
+      ConfigSource source, List<String> knownKeys, Predicate<NodeTuple> entryFilter) {
     Path file = source.file();
     Ending ending;
     Node root;
@@ -73,6 +87,9 @@ final class ConfigSection {
     }
     if (root == null) {
       throw new ConfigException("configuration file %s is empty".formatted(file));
+    }
+    if (root instanceof MappingNode mapping) {
+      mapping.setValue(mapping.getValue().stream().filter(entryFilter).toList());
     }
     return new ConfigSection(file, ending, file.toString(), root, knownKeys);
   }

@@ -61,7 +61,7 @@ public final class NodeConfigLoader {
           "controller.recoveryDelay");
 
   static final List<String> RULE_KEYS = List.of("principal", "right", "logPrefix");
-  private static final List<String> LIMIT_KEYS = List.of("logPrefix", "maxRetainedBytes");
+  static final List<String> LIMIT_KEYS = List.of("logPrefix", "maxRetainedBytes");
   private static final Duration DEFAULT_WARM_UP_DURATION = Duration.ofSeconds(2);
   private static final String DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7400";
   private static final String DEFAULT_ADMIN_ADDRESS = "127.0.0.1:7401";
@@ -122,7 +122,7 @@ public final class NodeConfigLoader {
         root.findValue("storage.cacheSize", _ -> store.cacheBytes()),
         readZooKeeper(),
         tls,
-        readAccessRules(tls),
+        readAccessRules(root, tls),
         readLimits(),
         readAudit(dataDirectory, store),
         readNodeSettings(listenAddress),
@@ -186,7 +186,7 @@ public final class NodeConfigLoader {
         key, text -> new ZooKeeperSettings(text.replace(" ", ""), tls, secretFile));
   }
 
-  private List<AccessRule> readAccessRules(@Nullable TlsSettings tls) {
+  static List<AccessRule> readAccessRules(ConfigSection root, @Nullable TlsSettings tls) {
     List<ConfigSection> rules = root.getSections("access", RULE_KEYS);
     if (tls == null && !rules.isEmpty()) {
       throw root.createError(

@@ -13,7 +13,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.zip.CRC32C;
@@ -34,6 +36,8 @@ public final class TruncationGuard {
   private static final String NODE_PREFIX_KEY = "tls.nodePrincipalPrefix";
   private static final String CAP_KEY = "consumers.maxHeldShare";
   private static final String LIMIT_LABEL = "the limit for logPrefix=";
+  private static final String LIMIT_SIZE_LABEL = "the size of the limit for logPrefix=";
+  private static final String RULE_LABEL = "the rule for principal=";
   private static final String END_MARKER_ADVICE = "end the file with the line '...'";
 
   /** The keys and sections whose absence removes a restriction, or every client's rights. */
@@ -58,17 +62,26 @@ public final class TruncationGuard {
    */
   public static TruncationGuard open(NodeConfig config) {
     TruncationGuard guard = new TruncationGuard(config.dataDirectory());
-    guard.checkLimits(config);
-    guard.acceptConfig(config, config.limits());
+    guard.acceptConfig(config);
     return guard;
   }
 
-  /** Throws ConfigException if {@code config} lacks a limit that may have been cut off. */
-  void checkLimits(NodeConfig config) {
-    ConfigSection root = NodeConfigLoader.parseRoot(config.source());
+  /** Throws ConfigException if a limit of {@code config} may have been cut off or shortened. */
+  private void checkLimits(NodeConfig config, ConfigSection root) {
     checkKey(root, "limits");
     if (root.isUnterminated("limits")) {
-      SortedSet<String> settings = listSettings(config, config.limits());
+      ConfigSection lastLimit = root.getSections("limits", NodeConfigLoader.LIMIT_KEYS).getLast();
+      String logPrefix = lastLimit.getValue("logPrefix", text -> text);
+      // Version 0.3.0 recorded the prefixes without their sizes.
+      boolean hasSizes =
+          acceptedSettings.stream().anyMatch(setting -> setting.startsWith(LIMIT_SIZE_LABEL));
+      checkGrant(
+          lastLimit,
+          "logPrefix",
+          hasSizes
+              ? describeLimitSize(config.limits(), logPrefix)
+              : LIMIT_LABEL + quoteValue(logPrefix));
+      SortedSet<String> settings = listSettings(config);
       for (String setting : acceptedSettings) {
         if (setting.startsWith(LIMIT_LABEL) && !settings.contains(setting)) {
           throw root.createError(
@@ -81,15 +94,54 @@ public final class TruncationGuard {
   }
 
   /**
-   * Makes {@code config}, with {@code limits} instead of its own, the reference for later files.
+   * Makes {@code config} the reference for later files.
    *
-   * @throws ConfigException if it may be truncated in a way that affects access
+   * @throws ConfigException if it may be truncated in a way that affects access or limits
    */
-  void acceptConfig(NodeConfig config, RetentionLimits limits) {
+  void acceptConfig(NodeConfig config) {
     ConfigSection root = NodeConfigLoader.parseRoot(config.source());
+    checkLimits(config, root);
     checkLastValue(config, root);
     GUARDED_KEYS.forEach(key -> checkKey(root, key));
-    acceptedSettings = listSettings(config, limits);
+    acceptedSettings = listSettings(config);
+  }
+
+  /** Replaces the access rules of the reference, and keeps its other settings. */
+  void acceptRules(List<AccessRule> rules) {
+    SortedSet<String> settings = new TreeSet<>(acceptedSettings);
+    settings.removeIf(setting -> setting.equals("access") || setting.startsWith(RULE_LABEL));
+    addRules(settings, rules);
+    acceptedSettings = settings;
+  }
+
+  /**
+   * Returns the {@code rules} of {@code root}. If the file ends inside a value of the last one,
+   * that rule grants only rights that {@code previousRules} also grant.
+   */
+  static List<AccessRule> restrictLastRule(
+      ConfigSection root, List<AccessRule> rules, List<AccessRule> previousRules) {
+    if (rules.isEmpty()) {
+      return rules;
+    }
+    ConfigSection section = root.getSections("access", NodeConfigLoader.RULE_KEYS).getLast();
+    boolean isPrincipalUnterminated = section.isUnterminated("principal");
+    if (!isPrincipalUnterminated && !section.isUnterminated("logPrefix")) {
+      return rules;
+    }
+    AccessRule last = rules.getLast();
+    Set<AccessRule> result = new LinkedHashSet<>(rules.subList(0, rules.size() - 1));
+    for (AccessRule previous : previousRules) {
+      AccessRule completion =
+          isPrincipalUnterminated && previous.principal().startsWith(last.principal())
+              ? new AccessRule(previous.principal(), last.right(), last.logPrefix())
+              : last;
+      if (completion.includesRule(previous)) {
+        result.add(previous);
+      } else if (previous.includesRule(last)) {
+        result.add(last);
+      }
+    }
+    return List.copyOf(result);
   }
 
   /** Stores the accepted settings durably, unless they are stored. Needs the directory's lock. */
@@ -143,7 +195,8 @@ public final class TruncationGuard {
     }
   }
 
-  private static SortedSet<String> listSettings(NodeConfig config, RetentionLimits limits) {
+  private static SortedSet<String> listSettings(NodeConfig config) {
+    RetentionLimits limits = config.limits();
     SortedSet<String> settings = new TreeSet<>();
     TlsSettings tls = config.tls();
     if (tls != null) {
@@ -162,15 +215,27 @@ public final class TruncationGuard {
     if (limits.maxHeldShare() > 0) {
       settings.add(CAP_KEY);
     }
-    for (AccessRule rule : config.accessRules()) {
-      settings.add("access");
-      settings.add(describeRule(rule));
-    }
+    addRules(settings, config.accessRules());
     for (String logPrefix : limits.maxBytesByPrefix().keySet()) {
       settings.add("limits");
       settings.add(LIMIT_LABEL + quoteValue(logPrefix));
+      settings.add(describeLimitSize(limits, logPrefix));
     }
     return settings;
+  }
+
+  private static void addRules(SortedSet<String> settings, List<AccessRule> rules) {
+    for (AccessRule rule : rules) {
+      settings.add("access");
+      settings.add(describeRule(rule));
+    }
+  }
+
+  private static String describeLimitSize(RetentionLimits limits, String logPrefix) {
+    return LIMIT_SIZE_LABEL
+        + quoteValue(logPrefix)
+        + ": "
+        + limits.maxBytesByPrefix().get(logPrefix);
   }
 
   private static String describeNodePrefix(TlsSettings tls) {
@@ -178,8 +243,9 @@ public final class TruncationGuard {
   }
 
   private static String describeRule(AccessRule rule) {
-    return "the rule for principal=%s right=%s logPrefix=%s"
-        .formatted(quoteValue(rule.principal()), rule.right(), quoteValue(rule.logPrefix()));
+    return RULE_LABEL
+        + "%s right=%s logPrefix=%s"
+            .formatted(quoteValue(rule.principal()), rule.right(), quoteValue(rule.logPrefix()));
   }
 
   private static String quoteValue(String value) {

@@ -195,6 +195,64 @@ class ConfigReloaderTest {
     assertThat(reloader.getError()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "limits:\n  - {logPrefix: b/, maxRetainedBytes: 1MiB}\n",
+        "limits: []\nzookeeper.secretFile: secret\n",
+        "limits: []\nconsumers.maxHeldShare: 25%\n",
+        "limits:\n  - {logPrefix: b/, maxRetainedBytes: 5G}\n",
+        "unknownKey: 1\n",
+        "  - principal: sandbox\n    right: write\n    logPrefix: ledger/"
+      })
+  void revokesLastRuleOfARefusedFile(String ending) throws IOException {
+    String firstRule = INITIAL.replaceAll("limits:\n.*\n", "");
+    Files.writeString(
+        file,
+        firstRule
+            + """
+              - {principal: tenant, right: write, logPrefix: tenant/}
+            zookeeper.secretFile: secret
+            consumers.maxHeldShare: 25%
+            limits:
+              - {logPrefix: tenant/, maxRetainedBytes: 1MiB}
+            ...
+            """);
+    pollTwice();
+    assertThat(reloader.getError()).isNull();
+    RetentionLimits limits = changes.removeLast().limits();
+
+    Files.writeString(file, firstRule + ending);
+    pollTwice();
+    pollTwice();
+
+    assertThat(reloader.getError()).isNotNull();
+    assertThat(changes)
+        .containsExactly(
+            new ConfigReloader.Rules(
+                List.of(new AccessRule("ledger", AccessRule.Level.WRITE, "ledger/")), limits));
+  }
+
+  @Test
+  void narrowsLastRuleWithoutFinalLineBreak() throws IOException {
+    Files.writeString(file, INITIAL.strip() + "eu/");
+    pollTwice();
+
+    assertThat(changes)
+        .flatExtracting(ConfigReloader.Rules::accessRules)
+        .containsExactly(new AccessRule("ledger", AccessRule.Level.WRITE, "ledger/eu/"));
+  }
+
+  @Test
+  void keepsRulesOfAFileThatIsPreparedForPlaintext() throws IOException {
+    Files.writeString(file, INITIAL.split("tls:", 2)[0] + "access: []\n...\n");
+    pollTwice();
+
+    assertThat(changes).isEmpty();
+    assertThat(reloader.getError()).contains("needs a restart");
+  }
+
   @Test
   void reportsOversizedFile() throws IOException {
     try (var output = new RandomAccessFile(file.toFile(), "rw")) {

@@ -75,6 +75,23 @@ class TruncationGuardTest {
   }
 
   @Test
+  void noTruncationOfANewLimitRaisesTheLimitOfOtherLogs() throws IOException {
+    String oldLimit = "- maxRetainedBytes: 1MiB\n  logPrefix: ledger/\n";
+    String newLimit = "- maxRetainedBytes: 9MiB\n  logPrefix: ledger/large/\n";
+    startNode(REQUIRED + "limits:\n" + oldLimit);
+
+    for (String limits : List.of(oldLimit + newLimit, newLimit + oldLimit)) {
+      String text = REQUIRED + "limits:\n" + limits;
+      Map<String, Long> expected = parseConfig(text).limits().maxBytesByPrefix();
+      assertThat(listAcceptedTruncations(text))
+          .isNotEmpty()
+          .allSatisfy(
+              config ->
+                  assertThat(expected).containsAllEntriesOf(config.limits().maxBytesByPrefix()));
+    }
+  }
+
+  @Test
   void noTruncationCreatesARuleAtFirstStart() {
     String text = REQUIRED + TLS + ACCESS;
 
