@@ -1,5 +1,6 @@
 package io.puffinwal.cli.zookeeper;
 
+import io.puffinwal.server.metadata.EnsembleMonitor;
 import io.puffinwal.storage.disk.FileDisk;
 import java.io.File;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ServerMetrics;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
@@ -35,6 +37,11 @@ final class DurableQuorumPeerMain extends QuorumPeerMain {
       public synchronized void start() {
         Thread.setDefaultUncaughtExceptionHandler(
             (thread, cause) -> handleThreadFailure(this, thread, cause));
+        ServerMetrics.getMetrics()
+            .getMetricsProvider()
+            .getRootContext()
+            .registerGauge(
+                EnsembleMonitor.DISK_PROBE_AGE_GAUGE, new DiskProbe(directory)::probeAgeMillis);
         super.start();
       }
 

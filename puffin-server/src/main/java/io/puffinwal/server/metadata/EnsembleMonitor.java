@@ -16,7 +16,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
@@ -31,16 +38,28 @@ import org.slf4j.LoggerFactory;
  * Polls every server of a connect string with ZooKeeper's four-letter commands. A session shows the
  * state of only one of them. A few nodes poll often, so that a failure is seen at once. Another
  * node only verifies its own paths, and polls often just while it reports a problem, so that it
- * reports none that has ended. Thread-safe; no method blocks.
+ * reports none that has ended. A health check makes a frequent poller poll at once. Thread-safe; no
+ * method blocks.
  */
 public final class EnsembleMonitor implements AutoCloseable {
   /** The gauge that {@code puffin zookeeper start} adds to the response to {@code mntr}. */
   public static final String RELOAD_FAILING_GAUGE = "tls_reload_failing";
 
+  /**
+   * Likewise added: the milliseconds since the start of the server's last completed disk write.
+   * Each response starts another write.
+   */
+  public static final String DISK_PROBE_AGE_GAUGE = "disk_probe_age_ms";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(EnsembleMonitor.class);
   private static final Duration INTERVAL = Duration.ofSeconds(2);
   private static final int INTERVALS_PER_VERIFICATION = 30;
 
+  /** Shorter than the 2 s for which a health check waits for this node. */
+  private static final Duration CHECK_TIMEOUT = Duration.ofMillis(1500);
+
+  private static final Pattern DISK_PROBE_AGE =
+      Pattern.compile("zk_" + DISK_PROBE_AGE_GAUGE + "\t(\\d+)");
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
   private static final Pattern SERVING_STATE =
       Pattern.compile("(?:zk_server_state|Mode:)\\s(?:leader|follower|observer|standalone)");
@@ -66,7 +85,18 @@ public final class EnsembleMonitor implements AutoCloseable {
     }
   }
 
+  /** {@code diskProbeAgeMillis} is 0 if the server does not report it. */
+  private record Response(ServerStatus status, long diskProbeAgeMillis) {}
+
+  /** Lets callers start a server's next poll early, and wait for its result. */
+  private static final class PollTrigger {
+    final Semaphore requests = new Semaphore(0);
+    final AtomicReference<CompletableFuture<Boolean>> nextAvailability =
+        new AtomicReference<>(new CompletableFuture<>());
+  }
+
   private final @Nullable SSLContext sslContext;
+  private final Map<String, PollTrigger> triggerByServer = new TreeMap<>();
   private final Map<String, List<ServerStatus>> statusesByServer = new ConcurrentSkipListMap<>();
   private final List<Thread> threads;
   private volatile boolean isFrequent;
@@ -77,11 +107,14 @@ public final class EnsembleMonitor implements AutoCloseable {
     for (InetSocketAddress address : new ConnectStringParser(connectString).getServerAddresses()) {
       String server = Addresses.format(address.getHostString(), address.getPort());
       statusesByServer.put(server, List.of());
+      triggerByServer.put(server, new PollTrigger());
     }
     Thread.Builder builder = Thread.ofPlatform().name("zookeeper-monitor-", 0).daemon();
     threads =
-        statusesByServer.keySet().stream()
-            .map(server -> builder.start(() -> pollUntilInterrupted(server)))
+        triggerByServer.entrySet().stream()
+            .map(
+                entry ->
+                    builder.start(() -> pollUntilInterrupted(entry.getKey(), entry.getValue())))
             .toList();
   }
 
@@ -104,15 +137,53 @@ public final class EnsembleMonitor implements AutoCloseable {
     return result;
   }
 
+  /** Returns the servers with an unavailable address in {@link #listStatuses}. */
+  List<String> listUnavailableServers() {
+    return listStatuses().stream()
+        .filter(ServerStatus::isUnavailable)
+        .map(ServerStatus::server)
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Like {@link #listUnavailableServers}, but a frequent poller returns an empty list only if every
+   * server passes a poll that starts after this call.
+   */
+  CompletableFuture<List<String>> findUnavailableServers() {
+    List<String> knownServers = listUnavailableServers();
+    if (!isFrequent || !knownServers.isEmpty()) {
+      return CompletableFuture.completedFuture(knownServers);
+    }
+    Map<String, CompletableFuture<Boolean>> availabilityByServer = new TreeMap<>();
+    triggerByServer.forEach(
+        (server, trigger) -> {
+          availabilityByServer.put(server, trigger.nextAvailability.get());
+          trigger.requests.release();
+        });
+    return CompletableFuture.allOf(
+            availabilityByServer.values().toArray(CompletableFuture<?>[]::new))
+        .orTimeout(CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .handle(
+            (_, _) ->
+                availabilityByServer.entrySet().stream()
+                    .filter(entry -> !entry.getValue().getNow(false))
+                    .map(Map.Entry::getKey)
+                    .toList());
+  }
+
   @Override
   public void close() {
     threads.forEach(Thread::interrupt);
   }
 
-  private void pollUntilInterrupted(String server) {
+  private void pollUntilInterrupted(String server, PollTrigger trigger) {
     boolean wasAvailable = true;
     try {
       while (true) {
+        trigger.requests.drainPermits();
+        CompletableFuture<Boolean> availability =
+            trigger.nextAvailability.getAndSet(new CompletableFuture<>());
         List<ServerStatus> statuses = pollServer(server);
         statusesByServer.put(server, statuses);
         var unavailable = statuses.stream().filter(ServerStatus::isUnavailable).findFirst();
@@ -120,12 +191,17 @@ public final class EnsembleMonitor implements AutoCloseable {
           LOGGER.warn("ZooKeeper server {} is unavailable: {}", server, unavailable.get().error());
         }
         wasAvailable = unavailable.isEmpty();
+        availability.complete(wasAvailable);
         boolean hasProblem =
             !wasAvailable || statuses.stream().anyMatch(ServerStatus::isReloadFailing);
         int intervalCount = 0;
+        boolean isRequested;
         do {
-          Thread.sleep(INTERVAL);
-        } while (!hasProblem && !isFrequent && ++intervalCount < INTERVALS_PER_VERIFICATION);
+          isRequested = trigger.requests.tryAcquire(INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        } while (!isRequested
+            && !hasProblem
+            && !isFrequent
+            && ++intervalCount < INTERVALS_PER_VERIFICATION);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -155,14 +231,35 @@ public final class EnsembleMonitor implements AutoCloseable {
     }
   }
 
+  /**
+   * A leader with a stalled disk keeps its role, because its followers' acknowledgements suffice. A
+   * server therefore counts only once it has completed a write that started during this poll.
+   */
   private ServerStatus pollAddress(String server, InetAddress address) {
-    ServerStatus status = sendCommand(server, address, "mntr");
-    // Every ZooKeeper server allows srvr, which lacks the gauges.
-    boolean isDisabled = status.error != null && status.error.startsWith("mntr is not executed");
-    return isDisabled ? sendCommand(server, address, "srvr") : status;
+    long startNanos = System.nanoTime();
+    for (long delayMillis = 10; ; delayMillis = Math.min(2 * delayMillis, 200)) {
+      Response response = sendCommand(server, address, "mntr");
+      String error = response.status.error;
+      // Every ZooKeeper server allows srvr, which lacks the gauges.
+      if (error != null && error.startsWith("mntr is not executed")) {
+        return sendCommand(server, address, "srvr").status;
+      }
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      if (error != null || response.diskProbeAgeMillis <= elapsedMillis) {
+        return response.status;
+      }
+      if (elapsedMillis >= ZooKeeperMetadataStore.OPERATION_TIMEOUT_MILLIS) {
+        return ServerStatus.ofError(
+            server, "its disk has completed no write for %d ms".formatted(elapsedMillis));
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(delayMillis));
+      if (Thread.currentThread().isInterrupted()) {
+        return response.status;
+      }
+    }
   }
 
-  private ServerStatus sendCommand(String server, InetAddress address, String command) {
+  private Response sendCommand(String server, InetAddress address, String command) {
     InetSocketAddress name = Addresses.parse(server);
     try (Socket tcpSocket = new Socket(Proxy.NO_PROXY)) {
       tcpSocket.connect(
@@ -177,11 +274,16 @@ public final class EnsembleMonitor implements AutoCloseable {
         socket = sslSocket;
       }
       socket.getOutputStream().write(command.getBytes(StandardCharsets.US_ASCII));
-      byte[] response = socket.getInputStream().readNBytes(MAX_RESPONSE_BYTES);
-      return parseResponse(server, certificate, new String(response, StandardCharsets.US_ASCII));
+      String text =
+          new String(
+              socket.getInputStream().readNBytes(MAX_RESPONSE_BYTES), StandardCharsets.US_ASCII);
+      Matcher probeAge = DISK_PROBE_AGE.matcher(text);
+      return new Response(
+          parseResponse(server, certificate, text),
+          probeAge.find() ? Long.parseLong(probeAge.group(1)) : 0);
     } catch (IOException | RuntimeException e) {
       // No exception may end the thread, which would freeze the status.
-      return ServerStatus.ofError(server, address.getHostAddress() + ": " + e);
+      return new Response(ServerStatus.ofError(server, address.getHostAddress() + ": " + e), 0);
     }
   }
 

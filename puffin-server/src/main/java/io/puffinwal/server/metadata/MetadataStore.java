@@ -59,6 +59,14 @@ public interface MetadataStore {
     return List.of();
   }
 
+  /**
+   * Like {@link #listUnavailableServers}, but a frequent poller first verifies that the servers
+   * still serve. Unlike other callbacks, this one may run during the call.
+   */
+  default void findUnavailableServers(Consumer<List<String>> callback) {
+    callback.accept(listUnavailableServers());
+  }
+
   /** Only a frequent poller keeps {@link #listUnavailableServers} current within seconds. */
   default void setFrequentPolling(boolean isFrequent) {}
 

@@ -171,11 +171,21 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
   @Override
   public List<String> listUnavailableServers() {
-    return listServerStatuses().stream()
-        .filter(ServerStatus::isUnavailable)
-        .map(ServerStatus::server)
-        .distinct()
-        .toList();
+    EnsembleMonitor currentMonitor = monitor;
+    return currentMonitor == null ? List.of() : currentMonitor.listUnavailableServers();
+  }
+
+  @Override
+  public void findUnavailableServers(Consumer<List<String>> callback) {
+    EnsembleMonitor currentMonitor = monitor;
+    if (currentMonitor == null) {
+      callback.accept(List.of());
+    } else {
+      var _ =
+          currentMonitor
+              .findUnavailableServers()
+              .thenAccept(servers -> executeCallback(() -> callback.accept(servers)));
+    }
   }
 
   /** Returns the latest status of each server, or none before {@link #startMonitor}. */

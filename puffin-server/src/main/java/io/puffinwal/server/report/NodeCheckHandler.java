@@ -16,7 +16,10 @@ import io.puffinwal.storage.LogStore;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Answers a health check after a durable write, because an idle node's disk fails unnoticed. */
+/**
+ * Answers a health check after a poll of ZooKeeper's servers and a durable write, because a server
+ * or an idle node's disk fails unnoticed.
+ */
 public record NodeCheckHandler(
     LogStore store,
     ReplicaTable table,
@@ -28,6 +31,12 @@ public record NodeCheckHandler(
     implements RequestHandler {
   @Override
   public void handleRequest(Session session, long requestId, Message request) {
+    metadataStore.findUnavailableServers(
+        servers -> verifyDiskAndRespond(session, requestId, servers));
+  }
+
+  private void verifyDiskAndRespond(
+      Session session, long requestId, List<String> unavailableServers) {
     Runnable sendResponse =
         () ->
             session.respond(
@@ -35,7 +44,7 @@ public record NodeCheckHandler(
                 new NodeCheck(
                     machineId,
                     metadataStore.isConnected(),
-                    metadataStore.listUnavailableServers(),
+                    unavailableServers,
                     securityFindings.get(),
                     store.isVerifyingFiles(),
                     listUnreadablePartitions(),
