@@ -14,6 +14,7 @@ import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.ReadOnlyCommand;
 import io.puffinwal.console.UnitConverters;
+import java.io.IOException;
 import java.security.Security;
 import java.time.Duration;
 import java.util.List;
@@ -74,7 +75,13 @@ public final class PuffinCommand implements ReadOnlyCommand {
     // By default the JVM caches an address for 30 s and a failed lookup for 10 s.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    System.exit(createCommandLine(arguments).execute(arguments));
+    CommandLine commandLine = createCommandLine(arguments);
+    try {
+      ArgumentEncoding.requireUtf8(arguments);
+    } catch (CommandException | IOException e) {
+      System.exit(ErrorReporter.reportFailure(e, commandLine));
+    }
+    System.exit(commandLine.execute(arguments));
   }
 
   /**

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.puffinwal.cli.CommandRunner.Result;
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -148,6 +150,41 @@ class LogCommandsIT {
         .isEqualTo("[\"group/a\"]\n");
     assertThat(runner.runCommand("log read group/b").assertExitCode(1).stderr())
         .contains("does not exist");
+  }
+
+  @Test
+  void listsTheLastNameWithItsTrailingSpace() throws Exception {
+    String endpoints = runner.startCluster("").get("endpoints").asText();
+    try (PuffinClient client =
+        PuffinClient.createBuilder(endpoints).setOperationTimeout(Duration.ofMinutes(1)).build()) {
+      client.openWriter("spaces/7 ").join().close();
+    }
+
+    assertThat(runner.runSuccessfully("log list --prefix spaces/").stdout())
+        .isEqualTo("spaces/7 \n");
+  }
+
+  @Test
+  void followsFromATimeThroughAnOutage() throws Exception {
+    appendLines("since", "record\n");
+    runner.stopCluster();
+    Process follower =
+        runner.startCommand("log read since --follow --since 2020-01-01T00:00:00Z --timeout 2s");
+    try {
+      String firstDiagnostic =
+          follower
+              .errorReader()
+              .lines()
+              .filter(line -> line.contains("timed out"))
+              .findFirst()
+              .orElse("");
+      runner.startCluster("");
+
+      assertThat(firstDiagnostic).contains("Waiting for the cluster");
+      assertThat(follower.inputReader().readLine()).isEqualTo("record");
+    } finally {
+      follower.destroy();
+    }
   }
 
   private static String appendLines(String arguments, String lines) throws Exception {

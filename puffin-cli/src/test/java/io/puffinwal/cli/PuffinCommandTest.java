@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Argument handling, without a cluster. */
@@ -103,6 +104,17 @@ class PuffinCommandTest {
 
     assertThat(executeCommand("node check --config " + file)).isEqualTo(1);
     assertThat(stderr.toString()).contains("volatile file system");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"recover", "delete", "truncate --below 1"})
+  void reportsUnknownOutcomeIfATakeoverTimesOut(String subcommand) throws IOException {
+    try (var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      String flags = " x --yes --timeout 100ms -e 127.0.0.1:" + listener.getLocalPort();
+
+      assertThat(executeCommand("log " + subcommand + flags)).isEqualTo(3);
+    }
+    assertThat(stderr.toString()).contains("may or may not be fenced");
   }
 
   @ParameterizedTest

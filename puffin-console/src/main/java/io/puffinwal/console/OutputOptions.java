@@ -42,7 +42,8 @@ public class OutputOptions {
    */
   public final void printResult(Object result, Supplier<?> tableText) {
     PrintWriter stdout = command.commandLine().getOut();
-    stdout.println(isJson() ? formatJson(result) : tableText.get().toString().stripTrailing());
+    String text = isJson() ? formatJson(result) : tableText.get().toString();
+    stdout.print(text.endsWith("\n") ? text : text + "\n");
     stdout.flush();
   }
 

@@ -33,12 +33,17 @@ public final class Table {
     }
     var text = new StringBuilder();
     for (List<String> row : rows) {
-      var line = new StringBuilder();
+      int paddingLength = 0;
       for (int column = 0; column < row.size(); column++) {
         String cell = row.get(column);
-        line.append(cell).repeat(' ', widths[column] - cell.length() + COLUMN_GAP);
+        // A row ends without padding, but a name keeps its own trailing spaces.
+        if (!cell.isEmpty()) {
+          text.repeat(' ', paddingLength).append(cell);
+          paddingLength = 0;
+        }
+        paddingLength += widths[column] - cell.length() + COLUMN_GAP;
       }
-      text.append(line.toString().stripTrailing()).append('\n');
+      text.append('\n');
     }
     return text.toString();
   }

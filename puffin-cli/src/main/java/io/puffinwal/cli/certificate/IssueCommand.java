@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
     name = "issue",
     description = {
       "Write a private key and a one-year certificate to PRINCIPAL.pem.",
-      "Replaces the principal's previous file. Creates the authority on first use."
+      "Replaces the principal's previous file of this authority. Creates the authority on first use."
     },
     footer = {
       "%nExamples:",

@@ -109,11 +109,16 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
     } while (nextSequence < endSequence);
   }
 
-  private static long findSequence(LogReader reader, Instant time) {
-    try {
-      return reader.findSequence(time).join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof PuffinException cause ? cause : e;
+  private long findSequence(LogReader reader, Instant time) throws InterruptedException {
+    while (true) {
+      try {
+        return reader.findSequence(time).join();
+      } catch (CompletionException e) {
+        if (!follow || !(e.getCause() instanceof UnavailableException)) {
+          throw e.getCause() instanceof PuffinException cause ? cause : e;
+        }
+        Thread.sleep(CREATION_POLL_INTERVAL);
+      }
     }
   }
 

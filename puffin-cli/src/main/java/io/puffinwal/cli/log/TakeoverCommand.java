@@ -22,7 +22,17 @@ abstract class TakeoverCommand extends SingleLogCommand {
   final LogWriter confirmAndOpenWriter(PuffinClient client, Supplier<String> effect) {
     confirmationOptions.confirmChange(
         () -> "This fences the current writer of log '%s' and %s.".formatted(name, effect.get()));
-    return epochOptions.openWriter(client, name);
+    try {
+      return epochOptions.openWriter(client, name);
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UnavailableException cause) {
+        throw new CommandException(
+            ExitCodes.OUTCOME_UNKNOWN,
+            "the writer of log '%s' may or may not be fenced; repeat the command. %s"
+                .formatted(name, cause.getMessage()));
+      }
+      throw e;
+    }
   }
 
   /**

@@ -1,12 +1,21 @@
 package io.puffinwal.server.access;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.netty.util.NetUtil;
 import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
@@ -28,12 +37,15 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.encoders.DecoderException;
 
 /**
  * A certificate authority in a directory, for local clusters, trials and tests.
@@ -41,6 +53,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
  * <pre>
  * ca.crt          the authority's certificate
  * ca.key          its private key
+ * ca.lock         locked while a process opens or creates the authority
  * PRINCIPAL.pem   a private key followed by its certificate
  * </pre>
  *
@@ -59,12 +72,30 @@ public final class CertificateAuthority {
     this.authority = authority;
   }
 
-  /** Opens the authority in {@code directory}, and creates it if there is none. */
-  public static CertificateAuthority openOrCreate(Path directory) throws IOException {
+  /**
+   * Opens the authority in {@code directory}, and creates it if there is none.
+   *
+   * @throws IOException if the directory has the authority's key without its certificate
+   */
+  public static synchronized CertificateAuthority openOrCreate(Path directory) throws IOException {
     Path absoluteDirectory = Files.createDirectories(directory.toAbsolutePath());
+    try (FileChannel lockFile =
+            FileChannel.open(absoluteDirectory.resolve("ca.lock"), CREATE, WRITE);
+        FileLock _ = lockFile.lock()) {
+      return openOrCreateLocked(absoluteDirectory);
+    }
+  }
+
+  private static CertificateAuthority openOrCreateLocked(Path absoluteDirectory)
+      throws IOException {
     Path certificateFile = absoluteDirectory.resolve("ca.crt");
     Path keyFile = absoluteDirectory.resolve("ca.key");
-    if (!Files.exists(certificateFile)) {
+    if (Files.notExists(certificateFile, LinkOption.NOFOLLOW_LINKS)) {
+      if (!Files.notExists(keyFile, LinkOption.NOFOLLOW_LINKS)) {
+        throw new IOException(
+            "%s exists without %s. Copy the certificate back, or use another directory for a new authority"
+                .formatted(keyFile, certificateFile));
+      }
       KeyPair keys = generateKeyPair();
       X500Name name = createName("Puffin WAL authority " + generateSerialNumber().toString(36));
       X509v3CertificateBuilder builder =
@@ -85,7 +116,7 @@ public final class CertificateAuthority {
   }
 
   /**
-   * Issues a certificate for one year, replacing the principal's previous one.
+   * Issues a certificate for one year, replacing the principal's previous one of this authority.
    *
    * @param hosts the names and IP addresses of a server; empty for a client
    */
@@ -118,8 +149,32 @@ public final class CertificateAuthority {
       builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     }
     Path file = directory.resolve(principal + ".pem");
+    requireReplaceable(file, issuer, createName(principal));
     writeFile(file, formatKey(keys) + signCertificate(builder, authority.privateKey()));
     return new TlsSettings(file, file, directory.resolve("ca.crt"));
+  }
+
+  /** Only a key that this authority can issue again may be replaced. */
+  private static void requireReplaceable(Path file, X500Name issuer, X500Name subject)
+      throws IOException {
+    String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+    if (!text.contains("PRIVATE KEY")) {
+      return;
+    }
+    try (PEMParser parser = new PEMParser(new StringReader(text))) {
+      for (Object entry = parser.readObject(); entry != null; entry = parser.readObject()) {
+        if (entry instanceof X509CertificateHolder certificate
+            && certificate.getIssuer().equals(issuer)
+            && certificate.getSubject().equals(subject)) {
+          return;
+        }
+      }
+    } catch (IOException | DecoderException e) {
+      throw new IOException("%s holds a key and is damaged. Move it away first".formatted(file), e);
+    }
+    throw new IOException(
+        "%s holds a key that this authority did not issue to %s. Move it away first"
+            .formatted(file, subject));
   }
 
   private static X509v3CertificateBuilder createBuilder(
@@ -180,7 +235,7 @@ public final class CertificateAuthority {
 
   private static void writeFile(Path file, String text) throws IOException {
     Path temporaryFile = Files.createTempFile(file.getParent(), ".", ".tmp");
-    Files.writeString(temporaryFile, text);
+    Files.writeString(temporaryFile, text, WRITE, SYNC);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }
