@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks every API result of one consumer name against all earlier ones (CONSUMER). */
@@ -39,6 +40,7 @@ public final class ConsumerHistory {
   ConsumerHistory(Oracle oracle, ConsumerInfo info) {
     this.oracle = oracle;
     this.info = info;
+    updatePeakHeldBytes();
   }
 
   public ConsumerInfo getInfo() {
@@ -54,6 +56,7 @@ public final class ConsumerHistory {
     Call call = new Call();
     startedDropCount++;
     registration = null;
+    updatePeakHeldBytes();
     return call;
   }
 
@@ -64,7 +67,6 @@ public final class ConsumerHistory {
 
   /** Checks an expiry that the metadata store has just accepted. */
   void checkExpiry(long maxHeldBytes) {
-    updatePeakHeldBytes();
     require(
         peakHeldBytes > maxHeldBytes,
         "expired below the cap; peakHeldBytes and maxHeldBytes:",
@@ -75,8 +77,8 @@ public final class ConsumerHistory {
     startDrop();
   }
 
-  /** Only an acknowledged commit lowers the bound, so this must precede each. */
-  private void updatePeakHeldBytes() {
+  /** Must follow whatever can raise the bound: a truncation request, or the loss of cursors. */
+  void updatePeakHeldBytes() {
     long heldBytes = 0;
     for (LogHistory log : oracle.listLogs()) {
       long cursor =
@@ -84,6 +86,7 @@ public final class ConsumerHistory {
       for (AppendHistory append : log.listAcceptedAppends()) {
         if (followsLog(log)
             && append.segment != null
+            && IntStream.of(append.copyCountByZone).anyMatch(copyCount -> copyCount > 0)
             && append.outcome != AppendOutcome.ABSENT
             && append.sequence >= cursor
             && append.sequence < log.getRequestedStart()) {
@@ -162,6 +165,7 @@ public final class ConsumerHistory {
       droppedInstanceCount =
           Math.max(droppedInstanceCount, isAcknowledged ? initialInstanceCount : 0);
       peakHeldBytes = isAcknowledged ? 0 : peakHeldBytes;
+      updatePeakHeldBytes();
     }
 
     /** Records that this drop has removed the name, or has found no registration. */
@@ -243,7 +247,6 @@ public final class ConsumerHistory {
     }
 
     public void proveCommit(LogPage page) {
-      updatePeakHeldBytes();
       if (ownRegistration != null) {
         ownRegistration.acknowledgedCursors.merge(
             oracle.getLog(page.logName()), page.getEndSequence(), Math::max);

@@ -302,6 +302,7 @@ public final class LogHistory {
   public void addTruncationRequest(long epoch, long startSequence) {
     requestedStartByEpoch.merge(epoch, startSequence, Math::max);
     requestedStart = Math.max(requestedStart, startSequence);
+    oracle.listConsumers().forEach(ConsumerHistory::updatePeakHeldBytes);
   }
 
   /** Records that the truncation point is at least {@code startSequence}. */
