@@ -17,9 +17,13 @@ fail before running ones do. Cursors may always use 1/32 and 1/16 of the limit, 
 
 `CursorCollector` removes the cursors of dropped consumers in the background. Without it, a drop would not have ended the refusal.
 
+Its first version repeated its pass until it found nothing. A random seed showed that this need not end: each voter removed the cursor at another time, and anti-entropy restored it in between. The endless state changes
+also kept postponing the recovery of an abandoned open. Anti-entropy now removes these cursors from what it merges. Both wait until no node of 0.3.0 remains, because that node would keep them, and its digests would differ for ever.
+
 ## Test
 
-`CursorLimitScenarioTest.nodesRefuseFurtherCursorsAndConsumersUntilADrop`.
+`CursorLimitScenarioTest.nodesRefuseFurtherCursorsAndConsumersUntilADrop`. `votersRemoveADroppedCursorThatAPeerSends` and `votersThatRemoveDroppedCursorsAtDifferentTimesConverge` cover the removal,
+and `droppedCursorsStayUntilEveryNodeIsUpgraded` the mixed cluster.
 
 ## Cost
 

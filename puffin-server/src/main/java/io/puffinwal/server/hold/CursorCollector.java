@@ -1,8 +1,9 @@
 package io.puffinwal.server.hold;
 
-import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.server.replica.DroppedCursors;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
@@ -14,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the cursors of dropped consumers from this node's metadata logs, which frees their share
- * of the replica limit. A peer may send one again, so passes repeat until one finds none. Not
- * thread-safe.
+ * of the replica limit. Anti-entropy removes those that a peer still sends. Not thread-safe.
  */
 final class CursorCollector {
   private static final Duration PASS_DELAY = Duration.ofSeconds(2);
@@ -40,7 +40,8 @@ final class CursorCollector {
         .cluster()
         .addListener(
             state -> {
-              if (state.consumers().getLastDroppedId() != lastDroppedId) {
+              if (state.consumers().getLastDroppedId() != lastDroppedId
+                  && DroppedCursors.isSupported(state)) {
                 lastDroppedId = state.consumers().getLastDroppedId();
                 requestPass();
               }
@@ -79,11 +80,12 @@ final class CursorCollector {
 
   private void visitReplicas(int startPartitionIndex, @Nullable QuorumLogId afterId) {
     List<Partition> partitions = context.table().getPartitions();
+    var droppedCursors = new DroppedCursors(context.cluster().getState(), droppedIds);
     int visitCount = 0;
     for (int index = startPartitionIndex; index < partitions.size(); index++) {
       for (Replica replica :
           partitions.get(index).getReplicasAfter(index == startPartitionIndex ? afterId : null)) {
-        removeCursors(replica);
+        removeCursors(replica, droppedCursors);
         if (++visitCount == MAX_STEP_REPLICA_COUNT) {
           scheduleStep(STEP_DELAY, index, replica.getId());
           return;
@@ -94,15 +96,12 @@ final class CursorCollector {
   }
 
   /** A full node keeps its reserve for truncations and takeovers. */
-  private void removeCursors(Replica replica) {
-    Cursors cursors = replica.getState().cursors();
-    Cursors remaining =
-        cursors.removeIf(droppedIds::contains, context.cluster().getState().version());
-    if (!remaining.equals(cursors)) {
-      isPassRequired = true;
-      if (replica.getPartition().isServing() && !context.store().isFull()) {
-        context.table().update(replica, state -> state.withCursors(remaining));
-      }
+  private void removeCursors(Replica replica, DroppedCursors droppedCursors) {
+    ReplicaState state = replica.getState();
+    if (replica.getPartition().isServing() && !context.store().isFull()) {
+      context.table().update(replica, droppedCursors::removeFrom);
+    } else if (replica.getPartition().isVoter() || replica.getPartition().isJoinTarget()) {
+      isPassRequired |= !droppedCursors.removeFrom(state).equals(state);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.puffinwal.server.repair;
 
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.CompareDigests;
 import io.puffinwal.protocol.message.CompareDigestsResponse;
 import io.puffinwal.protocol.message.MessageType;
@@ -9,6 +10,7 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Synchronize;
 import io.puffinwal.protocol.message.SynchronizeResponse;
 import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.server.replica.DroppedCursors;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.PartitionDigests;
@@ -149,7 +151,8 @@ final class AntiEntropy {
   }
 
   /** Applies a peer's state of a metadata log that was not in memory when the state arrived. */
-  private void applyPeerMetadataLog(Partition partition, ReplicaSummary peer) {
+  private void applyPeerMetadataLog(
+      Partition partition, ReplicaSummary peer, DroppedCursors droppedCursors) {
     ReplicaTable table = context.table();
     QuorumLogId id = peer.id();
     if (partition.isVoter()
@@ -159,8 +162,19 @@ final class AntiEntropy {
         // The peer has missed the deletion, and only replicas in memory are sent to it.
         table.restoreIfEvicted(id);
       }
-      table.update(id, own -> ReplicaRules.applyPeerState(id, own, peer.state()));
+      applyPeerState(peer, droppedCursors);
     }
+  }
+
+  /** Without the removal, voters would restore each other's cursors of dropped consumers. */
+  private void applyPeerState(ReplicaSummary peer, DroppedCursors droppedCursors) {
+    context
+        .table()
+        .update(
+            peer.id(),
+            own ->
+                droppedCursors.removeFrom(
+                    ReplicaRules.applyPeerState(peer.id(), own, peer.state())));
   }
 
   private void handleSynchronize(Session session, long requestId, Synchronize request) {
@@ -169,18 +183,19 @@ final class AntiEntropy {
     table.raiseTombstoneGeneration(request.tombstoneGeneration());
     List<QuorumLogId> deletedIds = new ArrayList<>();
     if (partition.isVoter()) {
-
+      ClusterState state = context.cluster().getState();
+      var droppedCursors = new DroppedCursors(state, state.consumers().droppedIds());
       for (ReplicaSummary peer : request.replicas()) {
         Replica replica = table.findReplica(peer.id());
         if (replica == null && peer.id().isMetadataLog()) {
-          table.loadState(peer.id(), () -> applyPeerMetadataLog(partition, peer));
+          table.loadState(peer.id(), () -> applyPeerMetadataLog(partition, peer, droppedCursors));
         } else if (replica != null && replica.getState().isDeleted()) {
           deletedIds.add(peer.id());
         } else if (replica == null
             ? !peer.state().isDeleted()
             : table.checkConsistency(peer.id(), replica.getState(), peer.state())) {
           // A tombstone is copied only over a segment, or peers would restore each other's forever.
-          table.update(peer.id(), own -> ReplicaRules.applyPeerState(peer.id(), own, peer.state()));
+          applyPeerState(peer, droppedCursors);
           if (replica == null) {
             orphanCollector.checkSegment(peer.id());
           }

@@ -8,24 +8,31 @@ import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ChangeConsumer;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.protocol.message.Synchronize;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.simulation.cluster.Installations;
+import io.puffinwal.simulation.cluster.NodeOverrides;
+import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.ConsumerHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedConsumer;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,7 +64,9 @@ class CursorLimitScenarioTest extends ConsumerScenario {
     List<Throwable> failures = commits.stream().map(this::waitForFailure).toList();
 
     assertThat(failures.getFirst()).isNull();
-    assertThat(failures.getLast()).isInstanceOf(UnavailableException.class);
+    assertThat(failures.getLast())
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("Too many cursors");
     assertThat(getVoter(ZONE_A).getGauges().replicaLimitUsedRatio()).isBetween(0.875, 0.9);
     assertThat(sendRequest(new ChangeConsumer(ChangeConsumer.Operation.OPEN, 0, 5, 0, "x", "", 0)))
         .isInstanceOfSatisfying(
@@ -76,6 +85,64 @@ class CursorLimitScenarioTest extends ConsumerScenario {
     waitForValue(commitAllLogs(openConsumer(client)));
     // The final check would register all consumers again, which exceeds the replica limit.
     expectsProgress = false;
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void votersThatRemoveDroppedCursorsAtDifferentTimesConverge() {
+    startCluster(1);
+    commitAndDropConsumer();
+
+    getVoter(ZONE_C).getProcess().pause();
+    runMillis(2500);
+    getVoter(ZONE_C).getProcess().resume();
+    runMillis(15_000);
+
+    HeldMessages synchronizations = recordMessages(matchType(MessageType.SYNCHRONIZE));
+    runMillis(10_000);
+    assertThat(synchronizations.getCount()).isZero();
+    assertThat(cluster.listNodes()).noneMatch(this::storesDroppedCursor);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void votersRemoveADroppedCursorThatAPeerSends() {
+    startCluster(1);
+    commitAndDropConsumer();
+    waitUntil(() -> cluster.listNodes().stream().noneMatch(this::storesDroppedCursor));
+    runMillis(10_000);
+    Cursors cursors = Cursors.of(cluster.getState().consumers().getLastDroppedId(), 1);
+    QuorumLogId id = cluster.getState().getMetadataLogId(LogName.of(log.getName()));
+
+    sendRequest(
+        new Synchronize(
+            0, 0, List.of(new ReplicaSummary(id, ReplicaState.EMPTY.withCursors(cursors)))));
+
+    assertThat(cluster.listNodes()).noneMatch(this::storesDroppedCursor);
+  }
+
+  @RepeatedTest(2)
+  void droppedCursorsStayUntilEveryNodeIsUpgraded() {
+    cluster =
+        new SimulatedCluster(
+            scheduler,
+            createSettings(1),
+            NodeOverrides.NONE,
+            new Installations(new RandomSource(0), 1, Duration.ZERO));
+    network = cluster.getNetwork();
+    log = cluster.getOracle().getLog("ledger");
+    waitUntil(cluster::hasAllVoters);
+    commitAndDropConsumer();
+
+    for (SimulatedNode node : cluster.listNodes()) {
+      runMillis(5000);
+      assertThat(cluster.listNodes()).allMatch(this::storesDroppedCursor);
+      cluster.getInstallations().installRelease(node.getHost(), Release.CURRENT);
+      node.crash();
+      node.start();
+    }
+
+    waitUntil(cluster::hasAllVoters);
+    runMillis(10_000);
+    assertThat(cluster.listNodes()).noneMatch(this::storesDroppedCursor);
   }
 
   @RepeatedTest(1)
@@ -115,6 +182,20 @@ class CursorLimitScenarioTest extends ConsumerScenario {
     waitUntil(cluster::hasAllVoters);
 
     assertThat(pageSizesBytes).isNotEmpty().allMatch(sizeBytes -> sizeBytes < 5 << 18);
+  }
+
+  private void commitAndDropConsumer() {
+    commitRecords(openWriter(), 1);
+    SimulatedConsumer consumer = openConsumer(startClient());
+    waitForValue(consumer.commitPages(pollUntil(consumer, 1)));
+    consumer.close();
+    waitForValue(startClient().dropConsumer(getFeed()));
+  }
+
+  private boolean storesDroppedCursor(SimulatedNode node) {
+    List<Long> droppedIds = cluster.getState().consumers().droppedIds();
+    return node.getStore().listLogs().stream()
+        .anyMatch(stored -> stored.getState().cursors().getSequence(droppedIds) > 0);
   }
 
   private Runnable suspendSynchronization() {
