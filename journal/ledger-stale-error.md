@@ -18,7 +18,7 @@ A process that has released the shard also answers `ABSENT` instead of `ERROR`, 
 
 ## Test
 
-`ShardOwnerTest.reportsAnOutOfOrderNumberOnlyAsTheCurrentOwner`.
+`ShardOwnerTest.reportsAnOutOfOrderNumberOnlyAsTheCurrentOwner`, and for a released shard `LedgerIT.appliesEveryPaymentExactlyOnceAcrossStandbys`.
 
 ## Cost
 

@@ -133,6 +133,9 @@ class LedgerIT {
     assertThat(handover.join()).isEqualTo("OWNED shardCount=" + SHARD_COUNT);
     payments.forEach(payment -> payment.answers().forEach(CompletableFuture::join));
     assertThat(payments).allMatch(TrackedPayment::isAcknowledged);
+    assertThat(owner.sendRequest(payments.getLast().formatRequest()).join())
+        .as("a retry of a committed payment at the released owner")
+        .isEqualTo("ABSENT");
 
     sendToEveryShard(owner, "standby", "FOLLOWING");
     submitNewPayments(successor);
