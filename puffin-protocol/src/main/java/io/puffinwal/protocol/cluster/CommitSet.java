@@ -118,20 +118,41 @@ public record CommitSet(List<Entry> entries, long installedMask, List<Long> pend
 
   /**
    * Returns the entries of the sets that lack witnesses in {@code quorumSize} zones. An
-   * intersection with fewer zones needs all entries. A partition needs no witness until a quorum
-   * has joined it.
+   * intersection with fewer zones needs all entries. A partition that is not initialized needs no
+   * witness.
    */
   long findUnwitnessedEntries(long witnessMask, int quorumSize) {
     if (witnessMask == getFullMask() || countInstalledZones() < quorumSize) {
       return 0;
     }
-    long resultMask = countZones(installedMask & witnessMask) < quorumSize ? installedMask : 0;
+    long resultMask =
+        countZones(installedMask & witnessMask) < quorumSize
+            ? installedMask
+            : findCloneableEntries(witnessMask, quorumSize);
     for (long mask : pendingMasks) {
       if (countZones(mask & witnessMask) < quorumSize) {
         resultMask |= countZones(mask) < quorumSize ? getFullMask() : mask;
       }
     }
     return resultMask;
+  }
+
+  /**
+   * A node and its clone can be witnesses in two histories. Returns the installed entries without a
+   * continuous witness, unless any two such sets of witnesses share a continuous process, or nodes
+   * in more zones than may be faulty. With three zones, the rule for sources implies that. See
+   * journal/cloned-witnesses.md.
+   */
+  private long findCloneableEntries(long witnessMask, int quorumSize) {
+    long continuousMask = witnessMask & selectEntries(Entry::isContinuous);
+    int zoneCount = countInstalledZones();
+    int continuousZoneCount = zoneCount - countZones(installedMask & ~continuousMask);
+    int silentZoneCount = zoneCount - countZones(installedMask & witnessMask);
+    boolean excludesClones =
+        (installedMask & ~witnessMask) == 0
+            || countZones(installedMask & continuousMask) >= quorumSize || 2 * continuousZoneCount > zoneCount
+            || 2 * (continuousZoneCount - silentZoneCount) >= quorumSize;
+    return excludesClones ? 0 : installedMask & ~continuousMask;
   }
 
   /**

@@ -152,7 +152,8 @@ public record Membership(
   }
 
   /**
-   * Returns true once a join has installed a quorum of zones. Until then, none needs a proposal.
+   * Returns true once a quorum of zones is installed, which the first start of a node does. Release
+   * 0.3.0 leaves that to joins, which need no proposal until then.
    */
   public boolean isInitialized() {
     return commitSet.countInstalledZones() >= getQuorumSize();
@@ -236,21 +237,21 @@ public record Membership(
   /**
    * R21: records a start or shutdown of a node of the zone. The generation rises even if the node
    * had restarted before, so that no change uses answers from both sides of the start. The first
-   * start of a new partition's member names it, so that its join needs no controller.
+   * start in a cluster installs all members as the commit set: a restore can make a partition look
+   * new that has committed on any quorum of them.
    */
   public Membership restartNode(int zoneIndex, String nodeId, boolean isLost) {
+    if (!isInitialized()) {
+      CommitSet installed = CommitSet.createInstalled(includeLastVoters().commitSet.entries());
+      return createSuccessor(members, installed).restartNode(zoneIndex, nodeId, isLost);
+    }
     Membership result = this;
     Member member = members.get(zoneIndex);
     if (member.nodeId().equals(nodeId)) {
       result = isLost ? markLost(zoneIndex) : markRestarted(zoneIndex);
     }
-    if (commitSet.containsNode(nodeId)) {
-      return createSuccessor(result.members, commitSet.withContinuity(nodeId, false));
-    }
-    return !isInitialized() && member.equals(new Member(nodeId, 0, Member.State.REMOVED, nodeId))
-        ? createSuccessor(
-            result.members,
-            commitSet.addEntries(List.of(new CommitSet.Entry(zoneIndex, nodeId, true))))
+    return commitSet.containsNode(nodeId)
+        ? createSuccessor(result.members, commitSet.withContinuity(nodeId, false))
         : result;
   }
 

@@ -97,7 +97,8 @@ class MembershipTest {
             .restartNode(1, "b1", false)
             .restartNode(2, "c1", false);
 
-    assertThat(started.hasSufficientSources(matchNodes("a1", "b1"))).isTrue();
+    assertThat(started.hasSufficientSources(matchNodes("a1", "b1"))).isFalse();
+    assertThat(started.hasSufficientSources(matchNodes("a1", "b1", "c1"))).isTrue();
     assertThat(started.completeJoin(0).completeJoin(1).canJoin(2)).isTrue();
   }
 

@@ -218,10 +218,8 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
       SimulatedNode node = pickTarget(cluster.listNodes(), SimulatedNode::getHost, suspects);
       isInjected =
           switch (fault.scope) {
-            case DATA ->
-                !hasTrustedDisks
-                    && metadataLossFaults.allowsDataLoss()
-                    && dataLossFaults.injectFault(fault, node);
+            case DATA -> !hasTrustedDisks && dataLossFaults.injectFault(fault, node);
+
             case METADATA -> !hasTrustedDisks && metadataLossFaults.injectFault(fault, node);
             default ->
                 injectOperatorFault(fault, node)

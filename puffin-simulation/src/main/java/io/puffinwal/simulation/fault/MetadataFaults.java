@@ -1,6 +1,5 @@
 package io.puffinwal.simulation.fault;
 
-import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
@@ -15,20 +14,14 @@ import java.util.function.Predicate;
 /**
  * Restores or erases the metadata store, at any time. Its content before each such fault is a
  * backup too, so rebuilt states return that few nodes or none have read.
- *
- * <p>A backup from before a majority of zones first joined every partition is never combined with a
- * loss of data. Together they can look like a cluster that has never run.
  */
 final class MetadataFaults {
-  private record Backup(
-      Map<String, VersionedValue> values, boolean isInitialized, long timeNanos) {}
-
   private final SimulatedCluster cluster;
   private final RandomSource random;
   private final FaultTimer timer;
   private final DataLossFaults dataLossFaults;
-  private final List<Backup> backups = new ArrayList<>();
-  private boolean hasUndoneFirstJoins;
+  private final List<Map<String, VersionedValue>> backups = new ArrayList<>();
+
   private Runnable onRebuild = () -> {};
 
   MetadataFaults(
@@ -51,22 +44,17 @@ final class MetadataFaults {
             });
   }
 
-  /** Returns false while the nodes' disks are the only record of the first joins. */
-  boolean allowsDataLoss() {
-    return !hasUndoneFirstJoins || cluster.isMetadataVerified();
-  }
-
   /** Applies {@code fault}, and returns true. */
   boolean injectFault(Fault fault, SimulatedNode node) {
     switch (fault) {
-      case LOST_METADATA -> eraseValues();
+      case LOST_METADATA -> restoreValues(Map.of());
       case RESTORED_METADATA -> {
         createBackup();
         timer.scheduleEnd(random.drawNanos(20, 3000), this::restoreRandomBackup, false);
       }
       case ROLLED_BACK_ZONE_AND_METADATA -> {
-        Backup backup = createBackup();
-        dataLossFaults.rollBackZone(node, () -> restoreWithZone(backup));
+        Map<String, VersionedValue> backup = createBackup();
+        dataLossFaults.rollBackZone(node, () -> cluster.restoreMetadata(backup));
       }
       default -> throw new IllegalArgumentException("Unhandled fault: " + fault);
     }
@@ -110,41 +98,20 @@ final class MetadataFaults {
       }
     }
     if (random.drawChance(0.3)) {
-      eraseValues();
+      restoreValues(Map.of());
     } else {
       restoreRandomBackup();
       timer.scheduleEnd(random.drawNanos(500, 10_000), this::restoreRandomBackup, false);
     }
   }
 
-  private void eraseValues() {
-    hasUndoneFirstJoins = false;
-    restoreValues(Map.of());
-  }
-
-  private Backup createBackup() {
-    backups.add(
-        new Backup(
-            cluster.getMetadata().copyValues(),
-            cluster.getOracle().listHeadStates().getFirst().partitions().stream()
-                .allMatch(Membership::isInitialized),
-            cluster.getScheduler().getNowNanos()));
+  private Map<String, VersionedValue> createBackup() {
+    backups.add(cluster.getMetadata().copyValues());
     return backups.getLast();
   }
 
   private void restoreRandomBackup() {
-    Backup backup = random.nextBoolean() ? backups.getLast() : random.pickElement(backups);
-    if (backup.isInitialized || dataLossFaults.getLastLossNanos() < backup.timeNanos) {
-      hasUndoneFirstJoins = !backup.isInitialized;
-      restoreValues(backup.values);
-    }
-  }
-
-  private void restoreWithZone(Backup backup) {
-    if (backup.isInitialized) {
-      hasUndoneFirstJoins = false;
-      cluster.restoreMetadata(backup.values);
-    }
+    restoreValues(random.nextBoolean() ? backups.getLast() : random.pickElement(backups));
   }
 
   /** Restores under running nodes, or while all of them are stopped. */

@@ -118,6 +118,12 @@ final class ScriptedCluster {
     return new ScriptedCluster(seed, settings, accessPolicy, metrics, false).waitUntilStarted();
   }
 
+  /** Like {@link #startWithoutOracle}, but no simulated time has passed, so no node has started. */
+  static ScriptedCluster createUnstarted(long seed) {
+    ClusterSettings settings = ClusterSettings.createDefault(1).withPartitionCount(PARTITION_COUNT);
+    return new ScriptedCluster(seed, settings, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, false);
+  }
+
   static Stream<Member> streamMembers(ClusterState state) {
     return state.partitions().stream().flatMap(membership -> membership.members().stream());
   }
