@@ -150,7 +150,8 @@ public record CommitSet(List<Entry> entries, long installedMask, List<Long> pend
     int silentZoneCount = zoneCount - countZones(installedMask & witnessMask);
     boolean excludesClones =
         (installedMask & ~witnessMask) == 0
-            || countZones(installedMask & continuousMask) >= quorumSize || 2 * continuousZoneCount > zoneCount
+            || countZones(installedMask & continuousMask) >= quorumSize
+            || 2 * continuousZoneCount > zoneCount
             || 2 * (continuousZoneCount - silentZoneCount) >= quorumSize;
     return excludesClones ? 0 : installedMask & ~continuousMask;
   }

@@ -69,7 +69,8 @@ class ClonedWitnessTest {
       ZoneResponse response = responses.get(zoneIndex);
       for (int index = 0; index < 2; index++) {
         String nodeId = zoneIndex + "." + index;
-        entries.add(new CommitSet.Entry(zoneIndex, nodeId, (response.continuousMask & 1 << index) != 0));
+        entries.add(
+            new CommitSet.Entry(zoneIndex, nodeId, (response.continuousMask & 1 << index) != 0));
         if ((response.answeredMask & 1 << index) != 0) {
           answeredIds.add(nodeId);
         }

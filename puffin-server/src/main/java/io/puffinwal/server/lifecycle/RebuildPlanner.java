@@ -89,8 +89,13 @@ final class RebuildPlanner {
     return createPlan(
         acceptsUnreachable,
         usedVersion ->
-            Math.max(usedVersion + clockTerm, promisedVersion)
+            Math.max(usedVersion + clockTerm, limitCounter(promisedVersion))
                 + 2 * RebuildPromise.MIN_VERSION_GAP);
+  }
+
+  /** Keeps the arithmetic on a reported counter from overflowing; a plan at the limit fails. */
+  private static long limitCounter(long counter) {
+    return Math.min(counter, RebuildPromise.MAX_VERSION);
   }
 
   /** Like {@link #createPlan}, for the answers to a {@code PrepareRebuild} of {@code version}. */
@@ -162,7 +167,8 @@ final class RebuildPlanner {
     long version =
         streamCopies().mapToLong(NodeCopy::incarnation).reduce(latest.version(), Math::max);
     return Math.max(
-        Math.max(version, latest.tombstoneGeneration()), generation * VERSIONS_PER_GENERATION);
+        limitCounter(Math.max(version, latest.tombstoneGeneration())),
+        limitCounter(generation) * VERSIONS_PER_GENERATION);
   }
 
   /** The promises to a rebuild have ended the histories that precede it and whose joins it has. */

@@ -72,4 +72,20 @@ class RebuildPlannerTest {
         .hasMessageContaining("cannot prove the latest membership")
         .hasMessageContaining("a2");
   }
+
+  @Test
+  void refusesPromiseThatNoVersionExceeds() {
+    StoredClusterState stored =
+        StoredClusterState.createFirst(ClusterStates.createInitial(3, 1, 1));
+    SortedMap<String, NodeCopy> copies = new TreeMap<>();
+    for (String nodeId : stored.state().nodes().keySet()) {
+      copies.put(
+          nodeId,
+          new NodeCopy(Status.STARTING, /* refusesStore= */ true, 0, stored, Long.MAX_VALUE));
+    }
+
+    assertThatThrownBy(
+            () -> new RebuildPlanner(copies, Map.of(), null).createPlan(false, Instant.EPOCH))
+        .hasMessageContaining("maxVersion");
+  }
 }
