@@ -1,6 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.MetadataStore;
@@ -106,6 +107,12 @@ public final class ClusterBootstrap implements AutoCloseable {
       StoredClusterState successor = change.apply(stored);
       if (stored.equals(Optional.of(successor))) {
         return successor.state();
+      }
+      if (stored.isPresent() && ClusterStateCodec.hasOlderFormat(value.value())) {
+        // Only a starting node migrates the state, after its MigrationCheck.
+        throw new ClusterOperationException(
+            "ZooKeeper at %s holds a cluster of version 0.1 or 0.2; nothing was changed. Stop its nodes and start them with this version before you add a node."
+                .formatted(connectString));
       }
       CompletableFuture<MetadataStore.WriteResult> result = new CompletableFuture<>();
       successor.write(metadataStore, value, result::complete);

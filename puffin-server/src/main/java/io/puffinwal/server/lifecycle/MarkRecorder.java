@@ -1,21 +1,29 @@
 package io.puffinwal.server.lifecycle;
 
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.NodeSupersededException;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * R20: copies the store's durable mark to the metadata store. Every write is conditional on a
  * version at which no later incarnation owned the entry, so it never overwrites a successor's mark.
- * Not thread-safe.
+ * An entry that this process has not written is never replaced in a store that holds another
+ * cluster. Not thread-safe.
  */
 final class MarkRecorder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MarkRecorder.class);
+
   private final LogStore store;
   private final MetadataStore metadataStore;
   private final String key;
@@ -87,21 +95,53 @@ final class MarkRecorder {
             onComplete.accept(false);
             return;
           }
-          RecordedMark recorded = RecordedMark.decode(value);
-          // An earlier owner means that the metadata store was restored or rebuilt.
-          if (recorded.ownerIncarnation() > incarnation) {
-            onFatalError.accept(
-                new NodeSupersededException(
-                    "Incarnation %d owns the disk mark".formatted(recorded.ownerIncarnation()),
-                    store.getNodeId(),
-                    incarnation));
-            onComplete.accept(false);
-            return;
-          }
-          recordedMark = recorded.mark();
-          keyValue = value;
-          writeMark(value, onComplete);
+          // A start precedes its claim, so the later read shows the owner's incarnation.
+          metadataStore.read(
+              StoredClusterState.KEY,
+              stateValue -> {
+                if (stateValue == null) {
+                  onComplete.accept(false);
+                  return;
+                }
+                ClusterState state =
+                    stateValue.version() == MetadataStore.ABSENT_VERSION
+                        ? null
+                        : StoredClusterState.decode(stateValue).state();
+                if (state == null) {
+                  replaceEntry(value, null, onComplete);
+                } else if (state.clusterId().equals(store.getClusterId())) {
+                  replaceEntry(value, state.nodes().get(store.getNodeId()), onComplete);
+                } else {
+                  onComplete.accept(false);
+                }
+              });
         });
+  }
+
+  private void replaceEntry(
+      MetadataStore.VersionedValue value, @Nullable NodeInfo node, Consumer<Boolean> onComplete) {
+    RecordedMark recorded = RecordedMark.decode(value);
+    // An earlier owner means that the metadata store was restored or rebuilt.
+    if (recorded.ownerIncarnation() <= incarnation) {
+      recordedMark = recorded.mark();
+    } else if (node != null && node.incarnation() == incarnation) {
+      LOGGER.warn(
+          "Node {} replaces a disk mark whose owner has not started in this cluster: incarnation={} ownerIncarnation={}",
+          node.id(),
+          incarnation,
+          recorded.ownerIncarnation());
+      recordedMark = new DiskMark(0, 0);
+    } else {
+      onFatalError.accept(
+          new NodeSupersededException(
+              "Incarnation %d owns the disk mark".formatted(recorded.ownerIncarnation()),
+              store.getNodeId(),
+              incarnation));
+      onComplete.accept(false);
+      return;
+    }
+    keyValue = value;
+    writeMark(value, onComplete);
   }
 
   private void writeMark(MetadataStore.VersionedValue expected, Consumer<Boolean> onComplete) {

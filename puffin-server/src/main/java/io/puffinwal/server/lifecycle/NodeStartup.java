@@ -71,6 +71,7 @@ public final class NodeStartup {
   private final CopyAnnouncer announcer;
   private final HistoryKeeper keeper;
   private final RebuildPromise promise;
+  private final StartHistory startHistory;
   private @Nullable MetadataRefusal refusal;
   private @Nullable StartForwarder forwarder;
   private @Nullable MarkRecorder markRecorder;
@@ -97,6 +98,7 @@ public final class NodeStartup {
       Consumer<Runnable> whenDurable,
       MetadataStore metadataStore,
       KeptCopies keptCopies,
+      StartHistory startHistory,
       String advertisedAddress,
       @Nullable String expectedZone,
       Consumer<Throwable> onFatalError,
@@ -106,6 +108,7 @@ public final class NodeStartup {
     this.store = store;
     this.whenDurable = whenDurable;
     this.metadataStore = metadataStore;
+    this.startHistory = startHistory;
     this.advertisedAddress = advertisedAddress;
     this.expectedZone = expectedZone;
     this.onFatalError = onFatalError;
@@ -307,10 +310,14 @@ public final class NodeStartup {
             store.hasLostState() || store.getDurableMark().compareTo(recordedMark) < 0,
             isDiskEmpty());
     Consumer<@Nullable StoredClusterState> onWritten =
-        started ->
-            continueIf(
-                started != null,
-                () -> claimMark(markValue, start, Objects.requireNonNull(started)));
+        started -> {
+          if (started != null) {
+            startHistory.recordStart(started.state().getNode(nodeId).incarnation());
+          }
+          continueIf(
+              started != null, () -> claimMark(markValue, start, Objects.requireNonNull(started)));
+        };
+    boolean isOnlyAttempt = startHistory.recordAttempt(advertisedAddress);
     if (forwarder != null && forwarder.tryForward(start, stored, onWritten)) {
       return;
     }
@@ -323,6 +330,9 @@ public final class NodeStartup {
         metadataStore,
         stateValue,
         result -> {
+          if (result == MetadataStore.WriteResult.CONFLICT && isOnlyAttempt) {
+            startHistory.recordConflict(advertisedAddress);
+          }
           if (result == MetadataStore.WriteResult.CONFLICT && !isStopped) {
             forwarder =
                 forwarder == null
@@ -412,6 +422,12 @@ public final class NodeStartup {
               "The node is not registered, because it has been removed from the cluster",
               nodeId,
               diskIncarnation));
+    } else if (startHistory.isSuperseded(stored, node)) {
+      fail(
+          new NodeSupersededException(
+              "Another process has started as this node at " + node.address(),
+              nodeId,
+              startHistory.getIncarnation()));
     } else if (expectedZone != null && !expectedZone.equals(node.zone())) {
       fail(
           new ClusterOperationException(

@@ -177,7 +177,7 @@ public record Lineage(long horizonVersion, List<Write> writes, Write lastJoin, L
   }
 
   /** Returns true if a rebuild has assigned {@code incarnation}, which no process has. */
-  boolean isAssignedByRebuild(long incarnation) {
+  public boolean isAssignedByRebuild(long incarnation) {
     return gaps.stream().anyMatch(gap -> gap.rebuiltVersion - 1 == incarnation);
   }
 

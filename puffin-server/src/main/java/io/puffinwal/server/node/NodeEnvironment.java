@@ -4,6 +4,7 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.KeptCopies;
+import io.puffinwal.server.lifecycle.StartHistory;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.storage.LogStore;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 /**
  * Everything that a {@link StorageNode} uses of the outside world.
  *
+ * @param startHistory shared by all incarnations of one process
  * @param onFatalError must stop the node: it may neither answer nor write afterwards
  */
 public record NodeEnvironment(
@@ -20,6 +22,7 @@ public record NodeEnvironment(
     LogStore store,
     MetadataStore metadataStore,
     KeptCopies keptCopies,
+    StartHistory startHistory,
     AccessPolicy accessPolicy,
     NodeSettings settings,
     NodeMetrics metrics,

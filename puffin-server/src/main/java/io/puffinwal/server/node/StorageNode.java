@@ -103,6 +103,7 @@ public final class StorageNode {
             durability::runWhenDurable,
             environment.metadataStore(),
             environment.keptCopies(),
+            environment.startHistory(),
             environment.settings().advertisedAddress(),
             environment.settings().zone(),
             environment.onFatalError(),

@@ -16,6 +16,7 @@ import io.puffinwal.server.config.ConfigFiles;
 import io.puffinwal.server.config.ConfigReloader;
 import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.server.config.TruncationGuard;
+import io.puffinwal.server.lifecycle.StartHistory;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.NodeSupersededException;
@@ -87,9 +88,15 @@ public final class NodeServer implements AutoCloseable {
    *     limit is too low for {@code config}
    */
   public static NodeServer start(NodeConfig config, WarmUpWorkload workload) throws IOException {
+    return start(config, workload, new StartHistory());
+  }
+
+  /** Starts a further incarnation of the process that {@code startHistory} describes. */
+  static NodeServer start(NodeConfig config, WarmUpWorkload workload, StartHistory startHistory)
+      throws IOException {
     NodeServer server = new NodeServer(config);
     try {
-      server.startComponents(workload);
+      server.startComponents(workload, startHistory);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -131,7 +138,8 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
-  private synchronized void startComponents(WarmUpWorkload workload) throws IOException {
+  private synchronized void startComponents(WarmUpWorkload workload, StartHistory startHistory)
+      throws IOException {
     TlsContexts tls = runtime.getTlsContexts();
     if (tls != null) {
       ConfigFiles.requireNodeCertificate(config, tls.getFiles());
@@ -165,6 +173,7 @@ public final class NodeServer implements AutoCloseable {
                 store,
                 metadataStore,
                 keptCopies,
+                startHistory,
                 createAccessPolicy(config.accessRules()),
                 config.node(),
                 metrics,

@@ -9,6 +9,7 @@ import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.InitialClusterState;
 import io.puffinwal.server.lifecycle.KeptCopies;
 import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.lifecycle.StartHistory;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.metrics.RequestMetrics;
@@ -111,6 +112,7 @@ public final class ScratchCluster {
                 store,
                 metadataStore,
                 KeptCopies.NONE,
+                new StartHistory(),
                 AccessPolicy.ALLOW_ALL,
                 NodeSettings.createDefault(address),
                 options.metricsFactory().get(),

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class StoredClusterStateTest {
   /** The value that release 0.1.0 stores after the first joins of a1, b1 and c1. */
-  private static final String FORMAT_1_VALUE =
+  static final String FORMAT_1_VALUE =
       "0100000000000000010000000000000001010000030161016201630302613101610461313a3100000002623101620462313a3100000002633101630463313a310000000203000100000102000102030002000300010000010200010203000200010101010000";
 
   private final StoredClusterState base =

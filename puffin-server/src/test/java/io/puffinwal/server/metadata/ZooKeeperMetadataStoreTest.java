@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -193,6 +194,20 @@ class ZooKeeperMetadataStoreTest {
       assertThat(bootstrap.registerNode(ClusterStates.createRegistration("a2")).version())
           .isEqualTo(1);
       assertThat(bootstrap.readClusterId("a2")).isEqualTo(clusterId);
+    }
+  }
+
+  @Test
+  void registersNoNodeInStateOfEarlierFormat() throws Exception {
+    byte[] format1Value = HexFormat.of().parseHex(StoredClusterStateTest.FORMAT_1_VALUE);
+    var settings = new ZooKeeperSettings(server.getConnectString(), null);
+    try (var otherClient = openOtherClient();
+        var bootstrap = ClusterBootstrap.open(settings, Duration.ofMinutes(1))) {
+      otherClient.create().creatingParentsIfNeeded().forPath("/puffin/cluster", format1Value);
+
+      assertThatThrownBy(() -> bootstrap.registerNode(ClusterStates.createRegistration("a2")))
+          .hasMessageContaining("version 0.1 or 0.2");
+      assertThat(otherClient.getData().forPath("/puffin/cluster")).isEqualTo(format1Value);
     }
   }
 

@@ -5,6 +5,7 @@ import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.lifecycle.StartHistory;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.NodeSupersededException;
@@ -45,6 +46,7 @@ public final class SimulatedNode {
   private final DiskCondition diskCondition;
   private final SimulatedKeptCopies keptCopies;
   private String address;
+  private StartHistory startHistory = new StartHistory();
   private @Nullable Instance instance;
   private int injectedWriteFailureCount;
   private boolean isRetired;
@@ -149,6 +151,7 @@ public final class SimulatedNode {
                 cluster.overrides.isChecked() ? history.observeStore(store) : store,
                 cluster.getMetadata().createClient(process),
                 keptCopies,
+                startHistory,
                 cluster.overrides.accessPolicy(),
                 cluster.getSettings().createNodeSettings(address),
                 cluster.overrides.metrics(),
@@ -282,6 +285,7 @@ public final class SimulatedNode {
       diskCondition.recordFinalMark(instance.store.getDurableMark());
       cluster.getNetwork().killProcess(instance.process, isPowerLoss);
       instance = null;
+      startHistory = new StartHistory();
     }
   }
 
@@ -314,7 +318,9 @@ public final class SimulatedNode {
         && !isRegisteredAgain(cause)) {
       scheduler.reportViolation(Invariant.NO_UNEXPECTED_ERROR, host + " stopped: " + cause, cause);
     }
+    StartHistory processHistory = startHistory;
     crash();
+    startHistory = processHistory;
     scheduleRestart();
   }
 

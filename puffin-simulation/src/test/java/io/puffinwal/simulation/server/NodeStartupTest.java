@@ -18,6 +18,7 @@ import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.server.lifecycle.KeptCopies;
 import io.puffinwal.server.lifecycle.NodeStartup;
 import io.puffinwal.server.lifecycle.RecordedMark;
+import io.puffinwal.server.lifecycle.StartHistory;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.NodeRestartException;
@@ -60,6 +61,7 @@ class NodeStartupTest extends MetadataFixture {
     final LogStore store;
     final DurabilityQueue durability;
     String zone = "a";
+    StartHistory startHistory = new StartHistory();
     NodeStartup startup;
     ClusterStateStore stateStore;
     Throwable fatalError;
@@ -93,6 +95,7 @@ class NodeStartupTest extends MetadataFixture {
               loop::execute,
               metadata.createClient(loop),
               KeptCopies.NONE,
+              startHistory,
               "a0:2",
               zone,
               error -> fatalError = error,
@@ -178,6 +181,78 @@ class NodeStartupTest extends MetadataFixture {
 
     assertThat(first.fatalError).isNull();
     assertThat(getRecordedMark()).isEqualTo(first.store.getDurableMark());
+  }
+
+  @Test
+  void writesNothingToStoreOfAnotherCluster() {
+    var foreignState = StoredClusterState.createFirst(getState().withClusterId(new UUID(9, 9)));
+    var foreignValues =
+        Map.of(
+            StoredClusterState.KEY,
+            new MetadataStore.VersionedValue(foreignState.encodeValue(), 0),
+            RecordedMark.getKey("a0"),
+            new MetadataStore.VersionedValue(new RecordedMark(0, new DiskMark(0, 1)).encode(), 0));
+    metadata.restoreValues(foreignValues);
+
+    advanceFirstDisk();
+    runUntilIdle();
+
+    assertThat(metadata.copyValues()).isEqualTo(foreignValues);
+  }
+
+  @Test
+  void replacesMarkWhoseOwnerHasNotStartedInThisCluster() {
+    metadata.putValue(
+        RecordedMark.getKey("a0"), new RecordedMark(99, new DiskMark(99, 1)).encode());
+
+    advanceFirstDisk();
+    runUntilIdle();
+
+    assertThat(first.fatalError).isNull();
+    assertThat(getRecordedMark()).isEqualTo(first.store.getDurableMark());
+  }
+
+  @Test
+  void restartOfFailedProcessDoesNotSupersedeItsReplacement() {
+    first.loop.kill();
+    NodeProcess replacement = startProcess(formatDisk(CLUSTER_ID, "a0"));
+
+    NodeProcess restarted = restartInProcess(first);
+
+    assertThat(restarted.fatalError).isInstanceOf(NodeSupersededException.class);
+    assertThat(replacement.fatalError).isNull();
+  }
+
+  @Test
+  void restartAcceptsItsOwnUnacknowledgedStartAndRebuiltIncarnation() {
+    first.loop.kill();
+    NodeProcess interrupted = new NodeProcess(cloneFirstDisk());
+    interrupted.startHistory = first.startHistory;
+    long version = getState().version();
+    interrupted.start();
+    while (getState().version() == version) {
+      scheduler.runFor(Duration.ofNanos(50_000));
+    }
+    NodeProcess restarted = restartInProcess(interrupted);
+    assertThat(restarted.stateStore).isNotNull();
+
+    restarted.loop.kill();
+    ClusterState ended = getState().withNode(getState().getNode("a0").withIncarnation(999));
+    metadata.putState(
+        StoredClusterState.createRebuilt(
+            ended.withVersion(1000), List.of(getStoredState()), 1, getStoredState().keyVersion()));
+
+    assertThat(restartInProcess(restarted).stateStore).isNotNull();
+  }
+
+  private NodeProcess restartInProcess(NodeProcess failed) {
+    failed.loop.kill();
+    failed.disk.killProcess();
+    NodeProcess restarted = new NodeProcess(failed.disk);
+    restarted.startHistory = failed.startHistory;
+    restarted.start();
+    runUntilIdle();
+    return restarted;
   }
 
   @Test
