@@ -78,7 +78,7 @@ public record ConsumerRegistration(
         Wire.readVarLong(in));
   }
 
-  void encode(ByteBuf out) {
+  public void encode(ByteBuf out) {
     Wire.writeList(out, ids, (id, buffer) -> Wire.writeVarLong(buffer, id));
     Wire.writeString(out, name.name());
     Wire.writeString(out, name.logPrefix());

@@ -1,26 +1,27 @@
 package io.puffinwal.server.hold;
 
-import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.Format2Register;
-import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
-import io.puffinwal.protocol.cluster.ConsumerRegistry;
-import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.server.lifecycle.Format2Registry;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
-import io.puffinwal.server.replica.Replica;
-import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies the registrations of format 2 into the cluster state. Until then, no node releases a
  * record. Nothing writes them any longer, and every voter has joined since the upgrade, so each
- * voter of their partition holds all of them (R18).
+ * voter of their partition holds all of them (R18). Those that do not fit are copied once the
+ * operator has dropped others.
  */
 public final class RegistryMigration {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RegistryMigration.class);
+
   private final NodeContext context;
   private boolean isWriting;
+  private List<ConsumerRegistration> loggedRegistrations = List.of();
 
   private RegistryMigration(NodeContext context) {
     this.context = context;
@@ -36,32 +37,25 @@ public final class RegistryMigration {
     if (isWriting || state.consumers().isMigrated() || !partition.isServing()) {
       return;
     }
+    Format2Registry consumers = Format2Registry.readFrom(context.store());
+    if (consumers.extendRegistry(state).equals(state.consumers())) {
+      reportOverflow(state.consumers().registrations());
+      return;
+    }
     isWriting = true;
-    var registry = new ConsumerRegistry(readRegistrations(partition), List.of(), true);
     context
         .cluster()
         .update(
-            current -> current.consumers().isMigrated() ? current : current.withConsumers(registry),
+            current -> current.withConsumers(consumers.extendRegistry(current)),
             () -> isWriting = false);
   }
 
-  private static List<ConsumerRegistration> readRegistrations(Partition partition) {
-    List<ConsumerRegistration> registrations = new ArrayList<>();
-    for (Replica replica : partition.getReplicasAfter(null)) {
-      LogName register = replica.getId().name();
-      ConsumerName name = Format2Register.parseName(register);
-      byte[] entry = replica.getState().entry();
-      if (name != null
-          && Format2Register.isRegistration(register)
-          && entry.length > 0
-          && !MetadataEntryCodec.isDeletionRecord(entry)) {
-        // Not random, so that forked histories assign the same id.
-        long id = register.getStableHash() >>> 1 | 1;
-        long format2Id = Format2Register.decodeValue(replica.getState()).consumerId();
-        registrations.add(
-            new ConsumerRegistration(List.of(id), name, "", 0, false, false, format2Id));
-      }
+  private void reportOverflow(List<ConsumerRegistration> copied) {
+    if (!copied.equals(loggedRegistrations)) {
+      loggedRegistrations = copied;
+      LOGGER.error(
+          "The consumers of version 0.2 do not fit in the cluster state, so none can be opened and no truncated record is released: maxCount={}. Run `puffin consumer drop` for obsolete consumers until this message stops.",
+          copied.size());
     }
-    return registrations;
   }
 }

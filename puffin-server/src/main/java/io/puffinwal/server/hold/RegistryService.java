@@ -167,7 +167,7 @@ public final class RegistryService {
       ConsumerRegistration existing = registry.findById(request.consumerId());
       refusal = OUTDATED;
       if (state.version() < request.stateVersion()
-          || !registry.isMigrated()
+          || (!registry.isMigrated() && request.operation() == ChangeConsumer.Operation.OPEN)
           || (existing != null && !existing.name().equals(name))) {
         return state;
       }

@@ -1,6 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.Limits;
+import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.runtime.transport.Addresses;
@@ -20,6 +21,9 @@ public record NodeRegistration(String id, String zone, String address) {
 
   /** One request of 1 MiB, less the consumers, the delta and the lineage's minimum. */
   private static final int NODES_AND_PARTITIONS_BYTES = 860_000;
+
+  /** The registrations that clients can create. */
+  private static final int CONSUMER_BYTES = 128 << 10;
 
   // Encoded sizes with the longest names, a full lineage, and four former members and four nodes of
   // the commit set per zone.
@@ -67,6 +71,11 @@ public record NodeRegistration(String id, String zone, String address) {
           "Cannot register node %s: a cluster with these zones and partitions holds at most %d nodes, so that its state fits in one ZooKeeper request. Decommission a node, or create another cluster."
               .formatted(id, maxNodeCount));
     }
+    if (computeFreeBytes(state) < MAX_NODE_BYTES) {
+      throw new ClusterOperationException(
+          "Cannot register node %s: the consumers leave no room for it in one ZooKeeper request: consumerCount=%d. Drop the obsolete ones."
+              .formatted(id, state.consumers().registrations().size()));
+    }
     for (NodeInfo node : state.nodes().values()) {
       if (node.address().equals(address)) {
         throw new ClusterOperationException(
@@ -82,9 +91,22 @@ public record NodeRegistration(String id, String zone, String address) {
 
   /** Keeps the largest possible state, with its delta, below ZooKeeper's {@code jute.maxbuffer}. */
   static int computeMaxNodeCount(int zoneCount, int partitionCount) {
-    int partitionBytes = partitionCount * (MAX_PARTITION_BYTES + zoneCount * MAX_MEMBER_BYTES);
+    int partitionBytes = computePartitionBytes(zoneCount, partitionCount);
     return Math.min(
         (NODES_AND_PARTITIONS_BYTES - partitionBytes) / MAX_NODE_BYTES, Limits.MAX_NODE_COUNT);
+  }
+
+  /** Returns the room for further nodes and consumers, if every node and partition is largest. */
+  static int computeFreeBytes(ClusterState state) {
+    return NODES_AND_PARTITIONS_BYTES
+        + CONSUMER_BYTES
+        - computePartitionBytes(state.zones().size(), state.partitions().size())
+        - state.nodes().size() * MAX_NODE_BYTES
+        - Wire.encode(state.consumers()::encode).length;
+  }
+
+  private static int computePartitionBytes(int zoneCount, int partitionCount) {
+    return partitionCount * (MAX_PARTITION_BYTES + zoneCount * MAX_MEMBER_BYTES);
   }
 
   static boolean isValidAddress(String address) {

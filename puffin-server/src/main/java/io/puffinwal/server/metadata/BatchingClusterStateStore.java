@@ -255,6 +255,10 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       return;
     }
     StoredClusterState successor = base.createSuccessor(changedState, writerId);
+    if (!successor.fitsInRequest() && discardOversizedUpdate(base)) {
+      writeUpdates(refreshedCount);
+      return;
+    }
     successor.write(
         metadataStore,
         new MetadataStore.VersionedValue(base.encodeValue(), base.keyVersion()),
@@ -276,6 +280,27 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
           }
           writeBackoff.scheduleRetry(loop, () -> retryWrite(base, result));
         });
+  }
+
+  /** Makes the first change that exceeds the limit complete without effect, if there is one. */
+  private boolean discardOversizedUpdate(StoredClusterState base) {
+    ClusterState state = base.state();
+    for (int index = 0; index < updates.size(); index++) {
+      Update update = updates.get(index);
+      ClusterState changedState = update.change().apply(state);
+      if (!changedState.equals(state)
+          && !base.createSuccessor(changedState, writerId).fitsInRequest()) {
+        LOGGER.error(
+            "Node {} discards a change of the cluster state that exceeds ZooKeeper's request limit: maxBytes={} consumerCount={}. Drop the obsolete consumers.",
+            nodeId,
+            StoredClusterState.MAX_WRITE_BYTES,
+            changedState.consumers().registrations().size());
+        updates.set(index, new Update(UnaryOperator.identity(), update.onComplete()));
+        return true;
+      }
+      state = changedState;
+    }
+    return false;
   }
 
   /** After a conflict the watch has usually delivered the competing write, which saves a read. */

@@ -32,7 +32,8 @@ public interface ClusterStateStore {
    * Applies {@code change} by compare-and-set, retrying until the metadata store answers, and then
    * calls {@code onComplete}. {@code change} may run several times, also on a state that already
    * includes its effect, and returns its argument if there is nothing to do. It never runs on a
-   * state in which this process has been superseded by a later incarnation.
+   * state in which this process has been superseded by a later incarnation. If its result exceeds
+   * the metadata store's size limit, it completes without effect.
    */
   void update(UnaryOperator<ClusterState> change, Runnable onComplete);
 

@@ -30,6 +30,9 @@ public record StoredClusterState(
 
   private static final int MIN_WRITER_COUNT = 256;
 
+  /** ZooKeeper's {@code jute.maxbuffer}, less the paths and the other operations of one write. */
+  static final int MAX_WRITE_BYTES = 0xFFFFF - 4096;
+
   /** A restart of a node uses three writer ids. */
   private static final int WRITER_COUNT_PER_NODE = 4;
 
@@ -211,6 +214,13 @@ public record StoredClusterState(
           lineage.encode(out);
           Wire.writeEnum(out, rollback);
         });
+  }
+
+  /** Returns false if ZooKeeper would close the connection instead of answering {@link #write}. */
+  boolean fitsInRequest() {
+    int freeBytes = MAX_WRITE_BYTES - encodeValue().length;
+    return freeBytes >= StoredStateDelta.MAX_SIZE_BYTES
+        || freeBytes >= StoredStateDelta.encodeValue(this).length;
   }
 
   /** Writes this state if {@link #KEY} holds {@code expected}, its predecessor. */

@@ -3,6 +3,8 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.Format2Register;
 import io.puffinwal.protocol.LogName;
@@ -29,6 +31,8 @@ import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Registrations and cursors of format 2. */
@@ -135,6 +139,45 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
     return delivery.message() instanceof GetStatus request
         && request.id().name().isRegister()
         && delivery.sender().getHost().isStorageNode();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void migratesConsumersBeyondTheSizeLimitOnceOthersAreDropped() {
+    startCluster(1);
+    SimulatedWriter writer = openWriter();
+    List<String> names = IntStream.range(0, 20).mapToObj("feed-%0200d"::formatted).toList();
+    names.forEach(name -> storeRegister("|r|other|" + name, REGISTRATION, ZONE_A, ZONE_B, ZONE_C));
+    // It takes the space of thousands of consumers with lower ids.
+    var obsolete =
+        new ConsumerRegistration(
+            List.of(2L),
+            new ConsumerName("obsolete", "other"),
+            "x".repeat(988_000),
+            0,
+            false,
+            false,
+            0);
+    cluster.changeState(
+        state -> state.withConsumers(new ConsumerRegistry(List.of(obsolete), List.of(), false)));
+    runMillis(1000);
+    SimulatedProcess process = cluster.createProcess(new Host("operator", ZONE_A, false));
+    PuffinClient client =
+        PuffinClient.createBuilder(cluster.listNodes().getFirst().getAddress())
+            .build(process, network.createEndpoint(process));
+
+    commitRecords(writer, 1);
+    var listing = client.listConsumers();
+    waitUntil(listing::isDone);
+    assertThat(listing.exceptionNow())
+        .isInstanceOf(RequestRefusedException.class)
+        .hasMessageContaining("Drop obsolete ones");
+
+    CompletableFuture<Void> drop = client.dropConsumer("obsolete");
+    waitUntil(() -> drop.isDone() && cluster.getState().consumers().isMigrated());
+    assertThat(drop).isCompleted();
+    assertThat(cluster.getState().consumers().registrations())
+        .map(consumer -> consumer.name().name())
+        .containsExactlyInAnyOrderElementsOf(names);
   }
 
   private void discardWrites(SimulatedNode node, long endNanos) {

@@ -238,6 +238,21 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
   }
 
   @Test
+  void discardsOnlyTheChangeThatExceedsTheRequestLimit() {
+    store.update(state -> state.withTombstoneGeneration(7), () -> completedCount++);
+    store.update(
+        state -> state.withNode(state.getNode("b0").withAddress("x".repeat(1 << 20))),
+        () -> completedCount++);
+    store.update(state -> state.withController("a0"), () -> completedCount++);
+    runUntilIdle();
+
+    assertThat(completedCount).isEqualTo(3);
+    assertThat(getState().getNode("b0").address().length()).isLessThan(100);
+    assertThat(getState().tombstoneGeneration()).isEqualTo(7);
+    assertThat(getState().controllerNodeId()).isEqualTo("a0");
+  }
+
+  @Test
   void flagsEachRestoreOfOneBackupWithAnotherValue() {
     var backup = metadata.copyValues();
     changeState(state -> state.withController("a0"));

@@ -3,6 +3,11 @@ package io.puffinwal.simulation.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
@@ -16,6 +21,7 @@ import io.puffinwal.protocol.message.PrepareRebuild;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.server.lifecycle.KeptCopies;
+import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.lifecycle.NodeStartup;
 import io.puffinwal.server.lifecycle.RecordedMark;
 import io.puffinwal.server.lifecycle.StartHistory;
@@ -215,7 +221,7 @@ class NodeStartupTest extends MetadataFixture {
   @Test
   void restartOfFailedProcessDoesNotSupersedeItsReplacement() {
     first.loop.kill();
-    NodeProcess replacement = startProcess(formatDisk(CLUSTER_ID, "a0"));
+    NodeProcess replacement = startProcess(cloneFirstDisk());
 
     NodeProcess restarted = restartInProcess(first);
 
@@ -472,6 +478,49 @@ class NodeStartupTest extends MetadataFixture {
     assertThat(startProcess(createUsedDisk(1)).stateStore).isNotNull();
     assertThat(ClusterStateCodec.hasOlderFormat(metadata.getValue(StoredClusterState.KEY).value()))
         .isFalse();
+  }
+
+  @Test
+  void refusesMigrationIfConsumersDoNotFit() {
+    var end = new Position(1, 1);
+    for (int index = 0; index < 4000; index++) {
+      String name =
+          "|r|%0125d|%0125d".formatted(index, index).replace('|', LogName.REGISTER_SEPARATOR);
+      QuorumLogId id = getState().getMetadataLogId(LogName.ofLogOrRegister(name));
+      first.store.write(
+          first.store.createLog(id),
+          new ReplicaState(1, ReplicaState.NO_OWNER, end, end, 0, false, new byte[16]),
+          RecordBatch.create(id, 0, List.of()));
+    }
+    runUntilIdle();
+    byte[] format1Value = restoreInFormat1(getState());
+
+    NodeProcess refused = restartInProcess(first);
+
+    assertThat(refused.fatalError).hasMessageContaining("consumerCount=4000");
+    assertThat(metadata.getValue(StoredClusterState.KEY).value()).isEqualTo(format1Value);
+  }
+
+  @Test
+  void leavesMigrationToNodesThatStoreTheConsumers() {
+    ClusterState state = new NodeRegistration("a1", "a", "a1:1").addTo(getState());
+    byte[] format1Value = restoreInFormat1(state);
+
+    assertThat(startProcess(formatDisk(CLUSTER_ID, "a1")).fatalError).isNull();
+
+    assertThat(metadata.getValue(StoredClusterState.KEY).value()).isEqualTo(format1Value);
+  }
+
+  /** Stops the first process, whose disk then holds the returned value, as the store does. */
+  private byte[] restoreInFormat1(ClusterState state) {
+    byte[] value = encodeInFormat1(state);
+    metadata.addOutage(first.loop.getHost()::equals);
+    first.store.writeNodeMetadata(value, () -> {});
+    runUntilIdle();
+    first.loop.kill();
+    metadata.restoreValues(
+        Map.of(StoredClusterState.KEY, new MetadataStore.VersionedValue(value, 0)));
+    return value;
   }
 
   @Test

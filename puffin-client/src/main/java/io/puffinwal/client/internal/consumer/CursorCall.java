@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.consumer;
 
 import io.puffinwal.client.ConsumerExpiredException;
 import io.puffinwal.client.ConsumerNotFoundException;
+import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.QuorumCall;
@@ -28,6 +29,7 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
   private final long minStateVersion;
   private final Runnable onQuorum;
   private int refusingZones;
+  private boolean acceptsPartialRegistry;
 
   /** A voter accepts only once it holds {@code minStateVersion}. */
   CursorCall(
@@ -63,13 +65,33 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
       @Nullable ConsumerRegistration consumer,
       long stateVersion,
       Runnable onAccepted) {
+    askEveryPartition(cluster, scope, consumer, stateVersion, false, onAccepted);
+  }
+
+  /** A drop passes {@code acceptsPartialRegistry}, because it makes room for the migration. */
+  static void askEveryPartition(
+      ClusterView cluster,
+      Scope scope,
+      @Nullable ConsumerRegistration consumer,
+      long stateVersion,
+      boolean acceptsPartialRegistry,
+      Runnable onAccepted) {
     int partitionCount = cluster.getState().partitions().size();
     var countdown = new Countdown(partitionCount, onAccepted);
     for (int partition = 0; partition < partitionCount; partition++) {
-      new CursorCall(
-              cluster, scope, partition, consumer, List.of(), stateVersion, countdown::finishStep)
-          .start();
+      var call =
+          new CursorCall(
+              cluster, scope, partition, consumer, List.of(), stateVersion, countdown::finishStep);
+      call.acceptsPartialRegistry = acceptsPartialRegistry;
+      call.start();
     }
+  }
+
+  /** Returns the failure of a request that needs all consumers, while only some are migrated. */
+  static RequestRefusedException createOverflowFailure(ConsumerRegistry registry) {
+    return new RequestRefusedException(
+        "The consumers of version 0.2 do not fit in the cluster state: migratedCount=%d. Drop obsolete ones. A drop that fails with this message succeeds after others have made room."
+            .formatted(registry.registrations().size()));
   }
 
   /** Returns why the consumer {@code name} has no cursors in {@code registry}. */
@@ -93,12 +115,16 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
     ClusterState state = cluster.getState();
     Predicate<Vote<StoreCursorsResponse>> isKnownState =
         vote -> vote.response().stateVersion() <= state.version();
-    if (!state.consumers().isMigrated()) {
+    if (!state.consumers().isMigrated() && state.consumers().registrations().isEmpty()) {
       scope.recordProblem(
           "the consumers of version 0.2 are not migrated: partition 0 has no voter");
     } else if (isQuorum(votes, isKnownState.and(this::isAccepted))) {
       finish();
-      onQuorum.run();
+      if (state.consumers().isMigrated() || acceptsPartialRegistry) {
+        onQuorum.run();
+      } else {
+        scope.fail(createOverflowFailure(state.consumers()));
+      }
     } else if (consumer != null
         && isQuorum(votes, isKnownState.and(vote -> vote.result() == Result.DELETED))) {
       scope.fail(createRemovalFailure(state.consumers(), consumer.name().name()));

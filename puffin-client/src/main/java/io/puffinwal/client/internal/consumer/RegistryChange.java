@@ -9,6 +9,7 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
+import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.message.ChangeConsumer;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
@@ -40,6 +41,8 @@ final class RegistryChange {
   /** The id for which a node has last accepted a request, and so this client's principal. */
   private long acceptedId;
 
+  private boolean isDrop;
+
   RegistryChange(ClusterView cluster, Scope scope, String name) {
     this.cluster = cluster;
     this.scope = scope;
@@ -52,10 +55,15 @@ final class RegistryChange {
   }
 
   void dropConsumer(Runnable onDropped) {
+    isDrop = true;
     step =
         found -> {
           if (found.isEmpty()) {
-            scope.fail(new ConsumerNotFoundException(name));
+            ConsumerRegistry registry = cluster.getState().consumers();
+            scope.fail(
+                registry.isMigrated()
+                    ? new ConsumerNotFoundException(name)
+                    : CursorCall.createOverflowFailure(registry));
             return;
           }
           List<Long> ids = found.stream().map(ConsumerRegistration::getId).toList();
@@ -116,6 +124,7 @@ final class RegistryChange {
         scope,
         null,
         Math.max(minStateVersion, spreadState.version()),
+        isDrop,
         () -> {
           List<ConsumerRegistration> current = cluster.getState().consumers().listByName(name);
           if (current.equals(spreadState.consumers().listByName(name))) {
