@@ -47,6 +47,9 @@ a pending set in the state that it reported, and R keeps that set.
 replaced content as a backup, hides rebuilt states from random sets of nodes, and gives the operator any clock. With `--faults LOST_METADATA,RESTORED_METADATA`, 86 of the first 300 seeds fail
 on the old logic, and none on the new.
 
+The wider faults found one more bug, in seed 72000755. A merge applied every loss that any history had declared, even an old backup's, whose node had since rejoined. With a real loss in another zone, the partition
+stopped with `STATE_LOST`. A loss is now skipped if the node's present disk holds a later join (`HistoryMergerTest`).
+
 ## Cost
 
 - An automatic rebuild takes a second round of queries, and one write to each node's disk. The append path is unchanged.

@@ -1,3 +1,5 @@
+[first-quorum-witnesses](first-quorum-witnesses.md) and [cloned-witnesses](cloned-witnesses.md) close the first two cases under "Not covered".
+
 # Membership with a zone down: standbys, witnesses and pending sets
 
 2027-01-08

@@ -4,8 +4,11 @@ import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -41,7 +44,29 @@ record SourceRule(Membership membership, Set<String> downNodeIds) {
     List<Long> masks = new ArrayList<>(commitSet.pendingMasks());
     masks.add(commitSet.installedMask());
     return commitSet.entries().stream().allMatch(this::countsAsAnswered)
-        || masks.stream().allMatch(mask -> countWitnessZones(mask) >= getQuorumSize());
+        || (masks.stream().allMatch(mask -> countWitnessZones(mask) >= getQuorumSize())
+            && excludesClones());
+  }
+
+  /** The conditions of journal/cloned-witnesses.md. */
+  private boolean excludesClones() {
+    CommitSet commitSet = membership.commitSet();
+    Collection<List<CommitSet.Entry>> zones =
+        IntStream.range(0, commitSet.entries().size())
+            .filter(index -> (commitSet.installedMask() & 1L << index) != 0)
+            .mapToObj(commitSet.entries()::get)
+            .collect(Collectors.groupingBy(CommitSet.Entry::zoneIndex))
+            .values();
+    Predicate<CommitSet.Entry> isContinuous =
+        entry -> entry.isContinuous() && countsAsAnswered(entry);
+    long continuousCount =
+        zones.stream().filter(zone -> zone.stream().allMatch(isContinuous)).count();
+    long silentCount = zones.size() - countWitnessZones(commitSet.installedMask());
+    return zones.stream().flatMap(List::stream).allMatch(this::countsAsAnswered)
+        || zones.stream().filter(zone -> zone.stream().anyMatch(isContinuous)).count()
+            >= getQuorumSize()
+        || 2 * continuousCount > zones.size()
+        || 2 * (continuousCount - silentCount) >= getQuorumSize();
   }
 
   private long countWitnessZones(long mask) {

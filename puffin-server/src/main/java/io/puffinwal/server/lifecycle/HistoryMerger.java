@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,8 +24,13 @@ import java.util.stream.IntStream;
 final class HistoryMerger {
   private HistoryMerger() {}
 
-  /** Returns a state whose version and generations are the greatest of {@code states}. */
-  static ClusterState mergeStates(List<ClusterState> states) {
+  /**
+   * Returns a state whose version and generations are the greatest of {@code states}.
+   *
+   * @param copyByNodeId the state on the present disk of each node that has answered
+   */
+  static ClusterState mergeStates(
+      List<ClusterState> states, Map<String, ClusterState> copyByNodeId) {
     if (states.size() == 1) {
       return states.getFirst();
     }
@@ -52,13 +58,14 @@ final class HistoryMerger {
                 .orElseThrow())
         .withPartitions(
             IntStream.range(0, first.partitions().size())
-                .mapToObj(
-                    index -> ranked.stream().map(state -> state.getMembership(index)).toList())
-                .map(HistoryMerger::mergeMemberships)
+                .mapToObj(index -> mergeMemberships(ranked, index, copyByNodeId))
                 .toList());
   }
 
-  private static Membership mergeMemberships(List<Membership> memberships) {
+  private static Membership mergeMemberships(
+      List<ClusterState> states, int partition, Map<String, ClusterState> copyByNodeId) {
+    List<Membership> memberships =
+        states.stream().map(state -> state.getMembership(partition)).toList();
     Membership latest =
         memberships.stream()
             .max(Comparator.comparingLong(StoredClusterState::getLatestMemberId))
@@ -70,8 +77,15 @@ final class HistoryMerger {
       for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
         Member member = membership.members().get(zoneIndex);
         formerNodeIds.add(member.nodeId());
-        // A start that found its disk damaged has declared that in one history only.
-        if (member.isLost() && member.nodeId().equals(members.get(zoneIndex).nodeId())) {
+        // A start that found its disk damaged has declared that in one history only. The loss is
+        // obsolete if the node's present disk has joined since.
+        ClusterState copy = copyByNodeId.get(member.nodeId());
+        Member own = copy == null ? member : copy.getMembership(partition).members().get(zoneIndex);
+        boolean hasRejoined =
+            own.nodeId().equals(member.nodeId()) && own.memberId() > member.memberId();
+        if (member.isLost()
+            && !hasRejoined
+            && member.nodeId().equals(members.get(zoneIndex).nodeId())) {
           members.set(zoneIndex, latest.markLost(zoneIndex).members().get(zoneIndex));
         }
       }

@@ -349,7 +349,7 @@ public final class NodeStartup {
     Consumer<@Nullable StoredClusterState> onWritten =
         started -> {
           if (started != null) {
-            startHistory.recordStart(started.state().getNode(nodeId).incarnation());
+            startHistory.recordStart(started, nodeId);
           }
           continueIf(
               started != null, () -> claimMark(markValue, start, Objects.requireNonNull(started)));

@@ -128,8 +128,16 @@ final class RebuildPlanner {
     }
     boolean isNeeded = storeState == null || !isAcceptedByAllNodes(storeState);
     addHead(storeState);
+    Map<String, ClusterState> stateByNodeId = new TreeMap<>();
+    copyByNodeId.forEach(
+        (nodeId, copy) -> {
+          if (copy.stored != null) {
+            stateByNodeId.put(nodeId, copy.stored.state());
+          }
+        });
     ClusterState latest =
-        HistoryMerger.mergeStates(heads.stream().map(StoredClusterState::state).toList());
+        HistoryMerger.mergeStates(
+            heads.stream().map(StoredClusterState::state).toList(), stateByNodeId);
     // The store may also look current only because the nodes with a later state are unreachable.
     requireProof(latest, acceptsUnreachable);
     SortedMap<String, String> failureByUnknownAddress = selectUnknownFailures();

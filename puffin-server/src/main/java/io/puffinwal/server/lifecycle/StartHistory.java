@@ -4,6 +4,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The starts that one process has written. It outlives the process's incarnations, so that a
@@ -15,6 +16,9 @@ public final class StartHistory {
 
   /** That of the last acknowledged start, or 0. */
   private long incarnation;
+
+  /** The state that acknowledged it. */
+  private @Nullable StoredClusterState startedState;
 
   synchronized long getIncarnation() {
     return incarnation;
@@ -30,14 +34,16 @@ public final class StartHistory {
     unresolvedAddresses.remove(address);
   }
 
-  synchronized void recordStart(long newIncarnation) {
-    incarnation = newIncarnation;
+  synchronized void recordStart(StoredClusterState started, String nodeId) {
+    startedState = started;
+    incarnation = started.state().getNode(nodeId).incarnation();
     unresolvedAddresses.clear();
   }
 
   /** Returns true if another process has started as {@code node} since this one last did. */
   synchronized boolean isSuperseded(StoredClusterState stored, NodeInfo node) {
-    return incarnation > 0
+    return startedState != null
+        && stored.includesState(startedState)
         && node.incarnation() > incarnation
         && !stored.lineage().isAssignedByRebuild(node.incarnation())
         && !unresolvedAddresses.contains(node.address());

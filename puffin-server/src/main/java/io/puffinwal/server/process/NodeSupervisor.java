@@ -3,8 +3,8 @@ package io.puffinwal.server.process;
 import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.runtime.Backoff;
-import io.puffinwal.server.config.ConfigException;
 import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.server.lifecycle.StartHistory;
 import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.warmup.WarmUpWorkload;
 import io.puffinwal.storage.engine.DataDirectory;
@@ -28,12 +28,14 @@ public final class NodeSupervisor {
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(30);
 
   private final Supplier<NodeConfig> configLoader;
+  private final StartHistory startHistory;
   private final Backoff backoff = new Backoff(Duration.ofMillis(200), MAX_RESTART_DELAY);
 
   /** Null between two incarnations, so that the next one can use the memory of the previous one. */
   private volatile @Nullable NodeServer server;
 
-  private NodeSupervisor(Supplier<NodeConfig> configLoader, NodeServer server) {
+  NodeSupervisor(Supplier<NodeConfig> configLoader, StartHistory startHistory, NodeServer server) {
+    this.startHistory = startHistory;
     this.configLoader = configLoader;
     this.server = server;
   }
@@ -50,7 +52,10 @@ public final class NodeSupervisor {
       Supplier<NodeConfig> configLoader, WarmUpWorkload workload) throws IOException {
     NodeConfig config = configLoader.get();
     AsyncLogStream log = AsyncLogStream.replaceStderr();
-    var supervisor = new NodeSupervisor(configLoader, NodeServer.start(config, workload));
+    var startHistory = new StartHistory();
+    var supervisor =
+        new NodeSupervisor(
+            configLoader, startHistory, NodeServer.start(config, workload, startHistory));
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> supervisor.stopServer(log), "puffin-shutdown"));
     return supervisor.restartUntilTermination();
@@ -84,16 +89,18 @@ public final class NodeSupervisor {
     }
   }
 
-  private void restartServer() throws IOException {
+  /** Returns the next incarnation once a start has succeeded. */
+  NodeServer restartServer() throws IOException {
     while (true) {
       LockSupport.parkNanos(backoff.computeNextDelayNanos(ThreadLocalRandom.current()));
       // Only a collection frees the previous memory tier, and native memory never causes one.
       System.gc();
       try {
         if (attemptStart(configLoader.get())) {
-          return;
+          return requireNonNull(server);
         }
-      } catch (ConfigException e) {
+      } catch (IllegalArgumentException e) {
+        // A ConfigException, or an unusable TLS file or secret.
         LOGGER.error("The restart waits for a usable configuration. {}", e.getMessage());
       }
     }
@@ -103,7 +110,7 @@ public final class NodeSupervisor {
   private boolean attemptStart(NodeConfig config) throws IOException {
     try {
       // The JVM is warm already.
-      server = NodeServer.start(config, (_, _) -> 0);
+      server = NodeServer.start(config, (_, _) -> 0, startHistory);
       return true;
     } catch (IOException e) {
       if (!DataDirectory.isFormatted(config.dataDirectory())) {

@@ -21,9 +21,30 @@ class HistoryMergerTest {
         HistoryMerger.mergeStates(
             List.of(
                 state.withPartitions(List.of(base.markRestarted(0))),
-                state.withPartitions(List.of(proposed))));
+                state.withPartitions(List.of(proposed))),
+            Map.of());
 
     assertThat(merged.getMembership(0).commitSet().listNodeIds())
         .containsExactly("a1", "b1", "b2", "c1");
+  }
+
+  @Test
+  void appliesLossOfOtherHistoryUnlessThePresentDiskHasRejoined() {
+    ClusterState base =
+        ClusterStates.completeJoins(ClusterStates.createInitial(3, 1, 1), _ -> true);
+    ClusterState lost = base.withPartitions(List.of(base.getMembership(0).markLost(2)));
+    ClusterState rejoined = base.withPartitions(List.of(lost.getMembership(0).completeJoin(2)));
+    List<ClusterState> heads = List.of(lost, rejoined);
+
+    assertThat(
+            HistoryMerger.mergeStates(heads, Map.of("c1", rejoined))
+                .getMembership(0)
+                .isLostMember("c1"))
+        .isFalse();
+    assertThat(
+            HistoryMerger.mergeStates(heads, Map.of("c1", lost))
+                .getMembership(0)
+                .isLostMember("c1"))
+        .isTrue();
   }
 }

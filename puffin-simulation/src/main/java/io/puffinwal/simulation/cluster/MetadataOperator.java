@@ -62,13 +62,17 @@ final class MetadataOperator {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The last callback handles every failure.
   private void attemptRebuild(SimulatedProcess process) {
-    if (cluster.getMetadata().getValue(StoredClusterState.KEY).equals(VersionedValue.ABSENT)
+    VersionedValue value = cluster.getMetadata().getValue(StoredClusterState.KEY);
+    if ((value.equals(VersionedValue.ABSENT)
+            || StoredClusterState.decode(value).rollback() != StoredClusterState.Rollback.NONE)
         && cluster.listNodes().stream()
             .allMatch(
                 node ->
                     node.isRetired()
                         || (node.isUp() && node.getStore().getNodeMetadata().length == 0))) {
-      // No node has served, so the operator initializes the cluster again.
+      // No node has served, so the operator initializes the cluster again and restarts them.
+      cluster.listNodes().forEach(SimulatedNode::crash);
+      cluster.listNodes().forEach(SimulatedNode::start);
       cluster.restoreMetadata(
           Map.of(
               StoredClusterState.KEY,

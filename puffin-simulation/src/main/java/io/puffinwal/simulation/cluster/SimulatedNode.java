@@ -285,8 +285,8 @@ public final class SimulatedNode {
       diskCondition.recordFinalMark(instance.store.getDurableMark());
       cluster.getNetwork().killProcess(instance.process, isPowerLoss);
       instance = null;
-      startHistory = new StartHistory();
     }
+    startHistory = new StartHistory();
   }
 
   /** Stops the node, and starts it again as its {@code NodeSupervisor} does. */
@@ -320,7 +320,9 @@ public final class SimulatedNode {
     }
     StartHistory processHistory = startHistory;
     crash();
-    startHistory = processHistory;
+    if (cause instanceof NodeRestartException || cause instanceof IOException) {
+      startHistory = processHistory;
+    }
     scheduleRestart();
   }
 

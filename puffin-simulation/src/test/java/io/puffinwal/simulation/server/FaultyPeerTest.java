@@ -12,7 +12,9 @@ import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.PrepareRebuild;
 import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.simulation.runtime.Delivery;
 import java.time.Duration;
@@ -45,6 +47,7 @@ class FaultyPeerTest {
   private MessageGenerator generator;
   private ScriptedCluster cluster;
   private int mutationCount;
+  private boolean hasRequestedRebuild;
 
   static LongStream generateSeeds() {
     return LongStream.range(0, Long.getLong("server.seedCount", 50));
@@ -95,6 +98,16 @@ class FaultyPeerTest {
     cluster =
         ScriptedCluster.startWithoutOracle(
             seed, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, 1 + (int) (seed % 2));
+    // A promise causes a rebuild, after which a node that was starting restarts within its process.
+    cluster.setFatalErrorHandler(
+        (nodeId, cause) -> {
+          if (!hasRequestedRebuild
+              || !(cause instanceof NodeRestartException)
+              || !cause.getMessage().contains("metadata was rebuilt")) {
+            throw new AssertionError("Node stopped: nodeId=" + nodeId, cause);
+          }
+          cluster.getNode(nodeId).start();
+        });
   }
 
   /** Leaves replicas that lag and tails without a commit notice, for the nodes to repair. */
@@ -127,6 +140,7 @@ class FaultyPeerTest {
                     : generator.mutateMessage(delivery.message()));
     if (replacement != null) {
       mutationCount++;
+      hasRequestedRebuild |= replacement instanceof PrepareRebuild;
       delivery.captureReplay(replacement).run();
     }
     return replacement != null;
