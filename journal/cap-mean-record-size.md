@@ -25,7 +25,7 @@ In `ConsumerCapScenarioTest`: `largeRecordsOutsideTheHeldRangeDoNotCount`, `larg
 `largeHeldRecordsDoNotCountAgainstTheLimitOfTheirLog`.
 
 Random seeds already mixed record sizes over three orders of magnitude. Two in five now also set a cap. At each expiry, the oracle requires that the consumer has at some time had more truncated and
-unacknowledged bytes on disk than the cap. A first version of that bound also counted released records, and none of 500 seeds failed on the old code.
+unacknowledged bytes on disk than the cap. A first version of that bound also counted released records, and none of 500 seeds failed on the old code. Now 1 of 1,000 does, so the scenarios remain the stronger check.
 
 ## Cost
 

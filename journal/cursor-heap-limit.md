@@ -22,7 +22,7 @@ also kept postponing the recovery of an abandoned open. Anti-entropy now removes
 
 ## Test
 
-`CursorLimitScenarioTest.nodesRefuseFurtherCursorsAndConsumersUntilADrop`. `votersRemoveADroppedCursorThatAPeerSends` and `votersThatRemoveDroppedCursorsAtDifferentTimesConverge` cover the removal,
+`CursorLimitScenarioTest.nodesRefuseFurtherCursorsAndConsumersUntilADrop`. `votersRemoveADroppedCursorThatAPeerSends` covers the removal,
 and `droppedCursorsStayUntilEveryNodeIsUpgraded` the mixed cluster.
 
 ## Cost

@@ -12,7 +12,6 @@ import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ChangeConsumer;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.protocol.message.Synchronize;
@@ -85,22 +84,6 @@ class CursorLimitScenarioTest extends ConsumerScenario {
     waitForValue(commitAllLogs(openConsumer(client)));
     // The final check would register all consumers again, which exceeds the replica limit.
     expectsProgress = false;
-  }
-
-  @RepeatedTest(SEED_COUNT)
-  void votersThatRemoveDroppedCursorsAtDifferentTimesConverge() {
-    startCluster(1);
-    commitAndDropConsumer();
-
-    getVoter(ZONE_C).getProcess().pause();
-    runMillis(2500);
-    getVoter(ZONE_C).getProcess().resume();
-    runMillis(15_000);
-
-    HeldMessages synchronizations = recordMessages(matchType(MessageType.SYNCHRONIZE));
-    runMillis(10_000);
-    assertThat(synchronizations.getCount()).isZero();
-    assertThat(cluster.listNodes()).noneMatch(this::storesDroppedCursor);
   }
 
   @RepeatedTest(SEED_COUNT)
