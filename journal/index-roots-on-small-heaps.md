@@ -16,14 +16,17 @@ None of these limits depended on the heap.
 The store knows the heap's size. With less than 8 KiB of it per replica, all logs fold as sparse ones do, and free their unused capacity. A walk is charged for every entry that it copies.
 Its budget, and the writes between two checkpoints, scale with the heap.
 
+That was enough at half of the replica limit. At the limit, 105 to 113 MB of a heap of 134 MB were live, and two nodes still exited: the limit left nothing for the heap's fixed part.
+Below a heap of 384 MiB, replicas now get three fifths of what exceeds 64 MiB. Nodes of 512 MiB then survived 450 records in each of 26,000 logs, which is their limit.
+
 Counting roots in the replica limit was rejected: roots grow after their logs are admitted, so it would have had to refuse appends.
 
 A directory that 0.3.0 left with more writes after its checkpoint than the heap can replay still needs one start with a larger heap. A replay cannot fold, because it must not write.
 
 ## Test
 
-`IndexMemoryTest`.
+`IndexMemoryTest`, `ProcessBudgetTest.leavesASmallHeapItsFixedPartBesideTheReplicas`.
 
 ## Cost
 
-With many logs for the heap, a node per 8 chunks in place of 32, and deeper indexes. More frequent checkpoints on heaps below 768 MiB.
+The replica limit falls from 87,381 to 52,428 with 512 MiB of memory, and from 174,762 to 157,286 with 1 GiB. With many logs for the heap, a node per 8 chunks in place of 32, and deeper indexes. More frequent checkpoints on heaps below 768 MiB.

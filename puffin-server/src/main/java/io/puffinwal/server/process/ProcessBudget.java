@@ -22,6 +22,11 @@ record ProcessBudget(long heapBytes, long cacheBytes, int maxSocketCount, Sessio
 
   private static final long MIN_HEAP_BYTES = 128 << 20;
 
+  /**
+   * The cluster state, the store's tasks and the collector's free regions. Matters below 384 MiB.
+   */
+  private static final long FIXED_HEAP_BYTES = 64 << 20;
+
   /** Compiled code, class metadata and thread stacks. The collector adds 1/16 of the heap. */
   private static final long JVM_OVERHEAD_BYTES = 160 << 20;
 
@@ -95,7 +100,8 @@ record ProcessBudget(long heapBytes, long cacheBytes, int maxSocketCount, Sessio
             socketCount - socketCount / 8,
             bufferBytes,
             heapBytes / 4 / HEAP_BYTES_PER_REQUEST,
-            heapBytes / 2 / ReplicaLimit.HEAP_BYTES_PER_REPLICA));
+            Math.min(heapBytes / 2, (heapBytes - FIXED_HEAP_BYTES) * 3 / 5)
+                / ReplicaLimit.HEAP_BYTES_PER_REPLICA));
   }
 
   String describeLimits() {

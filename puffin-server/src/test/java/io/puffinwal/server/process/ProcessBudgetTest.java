@@ -33,6 +33,18 @@ class ProcessBudgetTest {
     assertThat(budget.sessions().bufferBytes()).isEqualTo(expectedBufferMib * MIB);
   }
 
+  @ParameterizedTest
+  @CsvSource({"512, 52428", "1024, 157286", "1536, 262144", "8192, 1398101"})
+  void leavesASmallHeapItsFixedPartBesideTheReplicas(long memoryMib, long expectedReplicaCount) {
+    var resources =
+        new ProcessResources(memoryMib * MIB, memoryMib * MIB / 4, Long.MAX_VALUE, 1 << 20);
+
+    ProcessBudget budget =
+        ProcessBudget.divideResources(resources, STORE, FILE_COUNT, Optional.empty());
+
+    assertThat(budget.sessions().maxReplicaCount()).isEqualTo(expectedReplicaCount);
+  }
+
   @Test
   void reservesDescriptorsForStorageAndPeers() {
     var resources = new ProcessResources(16_384 * MIB, 4096 * MIB, Long.MAX_VALUE, 1024);
