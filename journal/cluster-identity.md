@@ -1,3 +1,5 @@
+Superseded in part by [unconfirmed-cluster](unconfirmed-cluster.md): a minority of the endpoints never decides.
+
 # Endpoints of two clusters
 
 A client used the first endpoint that answered. With one of three endpoints in another cluster, new clients wrote two

@@ -55,15 +55,49 @@ final class ClusterIdentityTest {
   }
 
   @Test
-  void connectsThroughTheOnlyReachableEndpoint() throws IOException {
-    // A bound socket that does not listen refuses connections.
-    try (Socket socket = new Socket()) {
-      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-      String endpoints = "127.0.0.1:" + socket.getLocalPort() + "," + cluster.getAddress("a");
-      try (PuffinClient client = PuffinClient.createBuilder(endpoints).build()) {
-        assertThat(client.openWriter("log").join().getEpoch()).isEqualTo(1);
-      }
+  void connectsThroughTheOnlyReachableEndpointOfThePinnedCluster() throws IOException {
+    try (Socket socket = bindRefusingSocket();
+        PuffinClient client =
+            createBuilder(socket, cluster.getAddress("a"))
+                .setClusterId(cluster.getClusterId())
+                .build()) {
+      assertThat(client.openWriter("log").join().getEpoch()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void connectsIfAMajorityOfTheEndpointsBelongsToTheCluster() throws IOException {
+    try (Socket socket = bindRefusingSocket();
+        PuffinClient client =
+            createBuilder(socket, cluster.getAddress("a") + "," + cluster.getAddress("b"))
+                .build()) {
+      assertThat(client.openWriter("log").join().getEpoch()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void usesNoClusterThatAMajorityOfTheEndpointsDoesNotConfirm() throws IOException {
+    try (Socket socket = bindRefusingSocket();
+        PuffinClient client =
+            createBuilder(socket, otherCluster.getAddress("a"))
+                .setOperationTimeout(Duration.ofSeconds(3))
+                .build()) {
+      assertThatThrownBy(client.openWriter("log")::join)
+          .hasCauseInstanceOf(UnavailableException.class);
+    }
+  }
+
+  /** A bound socket that does not listen refuses connections. */
+  private static Socket bindRefusingSocket() throws IOException {
+    Socket socket = new Socket();
+    socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    return socket;
+  }
+
+  private static PuffinClientBuilder createBuilder(Socket unreachable, String otherEndpoints) {
+    return PuffinClient.createBuilder(
+            "127.0.0.1:" + unreachable.getLocalPort() + "," + otherEndpoints)
+        .setOperationTimeout(Duration.ofMinutes(1));
   }
 
   private PuffinClientBuilder createMixedBuilder() {

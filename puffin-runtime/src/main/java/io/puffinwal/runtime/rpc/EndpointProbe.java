@@ -27,8 +27,9 @@ import java.util.stream.Collectors;
  * node is reachable. Asks one more endpoint after each failure and at each tick. Not thread-safe.
  *
  * <p>While the cluster id is unknown, it asks all endpoints at once and refuses if two belong to
- * different clusters. It accepts a state once every endpoint has answered, has failed or is a node
- * address in that state. If a majority confirms the state, it waits only briefly for the others.
+ * different clusters. It accepts a state only if a majority of the endpoints has sent one or is a
+ * node address in it, because the others may belong to the intended cluster. It waits briefly for
+ * the rest.
  */
 public final class EndpointProbe {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -147,11 +148,8 @@ public final class EndpointProbe {
     List<NodeChannel> unconfirmed = listUnconfirmedChannels();
     boolean hasMajority = 2 * unconfirmed.size() < channels.size();
     boolean haveAllFailed = failures.keySet().containsAll(unconfirmed);
-    // The wait exceeds a channel's backoff, so each failed endpoint is tried again before a
-    // minority decides.
     boolean hasWaited = ticksSinceFirstState >= CONFIRMATION_WAIT_TICKS;
-    if (isClusterKnown
-        || (hasWaited ? hasMajority || haveAllFailed : hasMajority && haveAllFailed)) {
+    if (isClusterKnown || (hasMajority && (hasWaited || haveAllFailed))) {
       onState.accept(getNewestState());
     }
   }

@@ -186,6 +186,10 @@ public final class SimulatedCluster {
     endpointsByHost.put(process.getHost(), endpoints);
     PuffinClientBuilder builder =
         PuffinClient.createBuilder(String.join(",", endpoints)).setZone(getZoneName(zoneIndex));
+    if (2 * nodes.stream().filter(node -> !node.isRetired()).count() <= endpoints.size()) {
+      // Without the id, a list of mostly retired addresses cannot identify the cluster.
+      builder.setClusterId(getState().clusterId());
+    }
     configuration.accept(builder);
     clients.add(
         new SimulatedClient(
@@ -195,7 +199,8 @@ public final class SimulatedCluster {
 
   /**
    * Points an endpoint of {@code client} at a running node, but only if every node has left both
-   * its endpoints and the addresses in {@code knownState}. No client could find the cluster then.
+   * its endpoints and the addresses in {@code knownState}. No client could find the cluster then. A
+   * client without a state needs a majority of its endpoints instead.
    */
   public void restoreEndpoint(SimulatedClient client, @Nullable ClusterState knownState) {
     List<String> endpoints =
@@ -209,11 +214,15 @@ public final class SimulatedCluster {
             .filter(node -> node.isUp() && !node.isRetired())
             .map(SimulatedNode::getAddress)
             .toList();
-    if (Collections.disjoint(knownAddresses, liveAddresses)) {
-      scheduler.writeTrace(
-          "endpoint", endpoints.getFirst(), "now leads to", liveAddresses.getFirst());
-      network.addAlias(
-          client.getProcess().getHost(), endpoints.getFirst(), liveAddresses.getFirst());
+    List<String> staleEndpoints = new ArrayList<>(endpoints);
+    staleEndpoints.removeAll(liveAddresses);
+    int aliasCount =
+        knownState == null
+            ? Math.max(0, staleEndpoints.size() - (endpoints.size() - 1) / 2)
+            : Collections.disjoint(knownAddresses, liveAddresses) ? 1 : 0;
+    for (String endpoint : staleEndpoints.subList(0, aliasCount)) {
+      scheduler.writeTrace("endpoint", endpoint, "now leads to", liveAddresses.getFirst());
+      network.addAlias(client.getProcess().getHost(), endpoint, liveAddresses.getFirst());
     }
   }
 
