@@ -138,6 +138,13 @@ public final class NodeChannel {
     return lastFailure == null && (session == null || session.pingAgeTicks < UNRESPONSIVE_TICKS);
   }
 
+  /** Returns true while the bytes of one message keep arriving, as on a slow link. */
+  public boolean isReceivingMessage() {
+    return session != null
+        && session.hasPartialFrame
+        && tick - session.lastPartialFrameTick < IDLE_PING_TICKS;
+  }
+
   /** Returns true from a successful handshake until the next disconnect. */
   public boolean isConnected() {
     return session != null && session.isVerified;
@@ -329,7 +336,8 @@ public final class NodeChannel {
       if (pendingRequests.containsKey(first.requestId)) {
         boolean isQueued =
             timeout.waitsForEarlierRequests && maxAnsweredRequestId < first.requestId;
-        if (tick - Math.max(first.tick, isQueued ? lastAnswerTick : 0) < timeout.tickCount) {
+        if (tick - Math.max(first.tick, isQueued ? lastAnswerTick : 0) < timeout.tickCount
+            || (isReceivingMessage() && lastAnswerTick < first.tick)) {
           return;
         }
         expired.add(pendingRequests.remove(first.requestId));
@@ -390,6 +398,12 @@ public final class NodeChannel {
     private boolean isAwaitingResponse;
     private int silentTicks;
 
+    /** Whether the last socket read continued a frame and completed none. */
+    private boolean hasPartialFrame;
+
+    private boolean hasReceivedMessage;
+    private long lastPartialFrameTick;
+
     /** Ticks since the unanswered ping or hello was sent, or -1. */
     private int pingAgeTicks;
 
@@ -405,6 +419,10 @@ public final class NodeChannel {
     }
 
     void checkLiveness() {
+      if (pingAgeTicks >= 2 * UNRESPONSIVE_TICKS && isReceivingMessage()) {
+        // The answer is queued behind that message. The channel stays unresponsive for hedging.
+        pingAgeTicks = UNRESPONSIVE_TICKS;
+      }
       if (pingAgeTicks >= DISCONNECT_TICKS) {
         disconnect(createFailure("no response for " + TICK.toMillis() * pingAgeTicks + " ms"));
       } else if (pingAgeTicks >= PACKET_LOSS_TICKS && connection.isInRetransmissionBackoff()) {
@@ -450,6 +468,8 @@ public final class NodeChannel {
         verifyWelcome(message);
         return;
       }
+      hasPartialFrame = false;
+      hasReceivedMessage = true;
       silentTicks = 0;
       pingAgeTicks = -1;
       isAwaitingResponse = false;
@@ -463,6 +483,13 @@ public final class NodeChannel {
       if (request != null) {
         request.callback.accept(message);
       }
+    }
+
+    @Override
+    public void handlePartialFrame(int receivedBytes, int bufferBytes) {
+      hasPartialFrame = isVerified && bufferBytes > 0 && !hasReceivedMessage;
+      hasReceivedMessage = false;
+      lastPartialFrameTick = tick;
     }
 
     private void verifyWelcome(Message message) {

@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class SessionManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionManager.class);
   private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration PARTIAL_FRAME_NOTICE_INTERVAL = Duration.ofSeconds(2);
 
   /** Counting checks instead of time keeps a pause of this node from closing its connections. */
   private static final int MAX_SILENT_CHECK_COUNT = 3;
@@ -208,6 +209,8 @@ public final class SessionManager {
     private TrafficClass trafficClass = TrafficClass.CONTROL;
     private int silentCheckCount;
     private Release release = Release.UNKNOWN;
+    private long nextNoticeNanos;
+    private boolean hasPartialFrame;
     private boolean isAccepted;
     private boolean isPaused;
     private boolean isClosed;
@@ -261,6 +264,17 @@ public final class SessionManager {
     public void handlePartialFrame(int receivedBytes, int bufferBytes) {
       recordActivity();
       account.recordSocketRead(receivedBytes, bufferBytes);
+      // The sender's pings are queued behind this frame, and it disconnects from a silent node.
+      long nowNanos = loop.getNanoTime();
+      if (!isAccepted || bufferBytes == 0) {
+        hasPartialFrame = false;
+      } else if (!hasPartialFrame) {
+        hasPartialFrame = true;
+        nextNoticeNanos = nowNanos + PARTIAL_FRAME_NOTICE_INTERVAL.toNanos();
+      } else if (nowNanos - nextNoticeNanos >= 0) {
+        nextNoticeNanos = nowNanos + PARTIAL_FRAME_NOTICE_INTERVAL.toNanos();
+        announceState();
+      }
     }
 
     private void handleHello(long requestId, Message message) {

@@ -93,6 +93,24 @@ final class ChannelLivenessTest {
   }
 
   @Test
+  void keepsAConnectionAndItsReadWhileAFrameIsArriving() {
+    List<Message> responses = new ArrayList<>();
+    Read read = new Read(new QuorumLogId(LogName.of("log"), 0, 1, 0), 0, 1, 1);
+    loop.runFor(NodeChannel.TICK);
+    channel.request(read, Duration.ofSeconds(10), responses::add);
+    for (int count = 0; count < 100; count++) {
+      connections.get(0).listener.handlePartialFrame(1000, 2 << 20);
+      loop.runFor(Duration.ofMillis(200));
+    }
+    assertThat(connections).hasSize(1);
+    assertThat(responses).isEmpty();
+
+    loop.runFor(Duration.ofSeconds(7));
+    assertThat(connections).hasSize(2);
+    assertThat(responses).hasSize(1);
+  }
+
+  @Test
   void reconnectsEvictedIdleChannelOnlyOnUse() {
     loop.runFor(Duration.ofSeconds(2));
     evictConnection();

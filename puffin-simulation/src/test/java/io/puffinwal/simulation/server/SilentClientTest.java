@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.message.GetNodeReport;
 import io.puffinwal.protocol.message.Ping;
+import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.simulation.cluster.SimulatedNode;
@@ -31,6 +32,19 @@ class SilentClientTest {
 
     assertThat(idle.isClosed()).isFalse();
     assertThat(slow.isClosed()).isFalse();
+  }
+
+  @Test
+  void answersAClientWhosePingsAreQueuedBehindALargeFrame() {
+    RawClient client = new RawClient(node, "client");
+    client.sendPartialFrame(2 << 20);
+    cluster.runFor(Duration.ofSeconds(3));
+    client.drainResponses();
+
+    client.sendPartialFrame(2 << 20);
+
+    assertThat(client.drainResponses()).isPositive();
+    assertThat(client.getLastResponse()).isInstanceOf(StateNotice.class);
   }
 
   @Test

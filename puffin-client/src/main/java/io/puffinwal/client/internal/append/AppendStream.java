@@ -398,6 +398,8 @@ final class AppendStream {
         }
       } else if (stalledTicks % StreamSender.RESEND_TIMEOUT_TICKS == STALL_TICKS
           && voters.get(zoneIndex).state == Voter.State.REPLICATE
+          // On a slow link, a large frame is still being sent, and its copy would only queue.
+          && (channel == null || channel.getQueuedBytes() == 0)
           && ((oldestFrame.acknowledgedZones & votingZones) >> zoneIndex & 1) == 0) {
         sender.probeVoter(zoneIndex);
       }
