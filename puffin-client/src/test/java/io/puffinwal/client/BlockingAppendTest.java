@@ -94,6 +94,60 @@ final class BlockingAppendTest {
   }
 
   @Test
+  void smallRecordOvertakesACallerWhoseMemoryStalledLogsHold() throws InterruptedException {
+    LogWriter smallWriter = client.openWriter("small").join();
+    LogWriter largeWriter = client.openWriter("large").join();
+    fillMemory();
+    BlockedCaller largeCaller = new BlockedCaller(largeWriter, new byte[1800 << 10]);
+
+    BlockedCaller smallCaller = new BlockedCaller(smallWriter, PAYLOAD);
+    while (smallWriter.getMetrics().pendingAppendCount() == 0) {
+      Thread.sleep(1);
+    }
+    cluster.setResponseFilter(response -> response);
+    assertThat(List.of(smallCaller, largeCaller))
+        .map(caller -> caller.result.join())
+        .containsOnly(0L);
+  }
+
+  @Test
+  void closingAWriterEndsItsCallsThatWaitForMemory() {
+    List<LogWriter> writers =
+        List.of(client.openWriter("first").join(), client.openWriter("last").join());
+    fillMemory();
+    List<BlockedCaller> callers =
+        writers.stream().map(target -> new BlockedCaller(target, new byte[1800 << 10])).toList();
+
+    for (int index : new int[] {1, 0}) {
+      writers.get(index).close();
+      assertThat(callers.get(index).result)
+          .succeedsWithin(Duration.ofMinutes(1))
+          .isInstanceOf(AppendRejectedException.class);
+    }
+  }
+
+  @Test
+  void countsOnlyTheRefusalsThatCallersReceive() {
+    cluster.setResponseFilter(response -> null);
+    List<BlockedCaller> callers = List.of(new BlockedCaller(), new BlockedCaller());
+    for (int count = 0; count < 3; count++) {
+      assertThatThrownBy(() -> writer.appendRecordBlocking(PAYLOAD, SHORT_TIMEOUT))
+          .isInstanceOf(AppendNotAcceptedException.class);
+    }
+    cluster.setResponseFilter(response -> response);
+    callers.forEach(caller -> caller.result.join());
+
+    assertThat(client.getMetrics().backpressureCount()).isEqualTo(3);
+  }
+
+  /** Stops all commits, and leaves 496 KiB of the client's memory free. */
+  private void fillMemory() {
+    List<LogWriter> writers = List.of(writer, client.openWriter("stalled").join());
+    cluster.setResponseFilter(response -> null);
+    writers.forEach(target -> assertThat(target.appendRecord(new byte[1800 << 10])).isNotDone());
+  }
+
+  @Test
   void timeoutReportsWhetherTheRecordWasAccepted() {
     cluster.setResponseFilter(response -> null);
     var pending =

@@ -142,6 +142,30 @@ final class QueuedClientTest {
   }
 
   @Test
+  void limitsTheQueuedOutcomesOfImportsAndCountsTheRefusals() throws InterruptedException {
+    BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    try (PuffinClient client =
+        cluster
+            .createBuilder()
+            .setMaxPendingAppendsPerLog(2)
+            .setCallbackExecutor(tasks::add)
+            .build()) {
+      CompletableFuture<LogWriter> open = client.openWriter("log");
+      tasks.take().run();
+      LogWriter writer = open.join();
+      var imports = List.of(writer.importRecord(PAYLOAD, 0), writer.importRecord(PAYLOAD, 0));
+      writer.appendRecordBlocking(PAYLOAD, Duration.ofDays(1));
+
+      assertThatThrownBy(() -> writer.importRecord(PAYLOAD, 0))
+          .isInstanceOf(QueueFullException.class);
+      assertThatThrownBy(() -> writer.appendRecord(PAYLOAD)).isInstanceOf(QueueFullException.class);
+      assertThat(client.getMetrics().backpressureCount()).isEqualTo(2);
+      tasks.take().run();
+      assertThat(imports).map(CompletableFuture::join).containsExactly(0L, 1L);
+    }
+  }
+
+  @Test
   void completesFuturesAfterTheExecutorShutsDown() {
     try (PuffinClient client = createClient(pool)) {
       pool.shutdown();

@@ -17,9 +17,11 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.BindSlots;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * these places. Of the backlog, only the records below {@code returnedEnd} have ever been sent. No
  * application code runs under the lock.
  */
-public final class AppendQueue implements Frame.Source {
+public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   /** A log with more bytes in flight uses the bulk connections. */
   private static final int MAX_LIVE_BYTES = 256 << 10;
 
@@ -60,6 +62,7 @@ public final class AppendQueue implements Frame.Source {
   private final PendingAppendList backlog = new PendingAppendList();
   private long acceptedEnd;
   private long lastTimestampMillis = PendingAppend.NO_TIMESTAMP;
+  private long sentTimestampMillis = PendingAppend.NO_TIMESTAMP;
   private long acceptedPayloadBytes;
   private int backlogCount;
   private long backlogPayloadBytes;
@@ -82,9 +85,8 @@ public final class AppendQueue implements Frame.Source {
   /** The limit that is the cause of {@code isStorageFull}, or 0. Guarded by this. */
   private long exceededLimitBytes;
 
-  // Used only on the event loop.
-  private @Nullable ArrayDeque<CapacityWaiter> capacityWaiters;
-  private boolean isWaitingForMemory;
+  /** Used only on the event loop. */
+  private @Nullable Set<CapacityWaiter> capacityWaiters;
 
   AppendQueue(AppendContext context, LogName name, long startSequence) {
     this.context = context;
@@ -179,9 +181,10 @@ public final class AppendQueue implements Frame.Source {
     return acceptedEnd;
   }
 
-  /** R28: no accepted record has a greater timestamp. Thread-safe. */
-  public synchronized long getLastTimestampMillis() {
-    return lastTimestampMillis;
+  /** R28: returns the timestamp of the last record that has ever been in a frame. Thread-safe. */
+  public synchronized long getSentTimestampMillis() {
+    // The field is maintained only while there is a backlog, so the live path does not write it.
+    return backlogCount == 0 ? lastTimestampMillis : sentTimestampMillis;
   }
 
   /** Thread-safe. */
@@ -245,23 +248,64 @@ public final class AppendQueue implements Frame.Source {
     commits.failAppends(backlog, epoch, cause, areSentAbsent ? 0 : getSentEnd());
   }
 
-  /** Calls back with null once the appends below {@code endSequence} commit, or with a failure. */
-  public void waitForCommit(long endSequence, Consumer<@Nullable PuffinException> callback) {
-    commits.waitForCommit(endSequence, callback);
+  /**
+   * Calls back with null once the appends below {@code endSequence} commit, or with a failure.
+   * Returns a task that cancels the wait.
+   */
+  public Runnable waitForCommit(long endSequence, Consumer<@Nullable PuffinException> callback) {
+    return commits.waitForCommit(endSequence, callback);
   }
 
-  public void waitForCapacity(int payloadBytes, CompletableFuture<Void> future) {
-    capacityWaiters = capacityWaiters == null ? new ArrayDeque<>(2) : capacityWaiters;
-    capacityWaiters.add(new CapacityWaiter(payloadBytes, future));
+  /** Completes {@code future} once {@link #hasCapacity} holds. Returns a task that cancels that. */
+  public Runnable waitForCapacity(int payloadBytes, CompletableFuture<Void> future) {
+    if (hasCapacity(payloadBytes)) {
+      future.complete(null);
+      return () -> {};
+    }
+    Set<CapacityWaiter> waiters =
+        capacityWaiters == null ? new LinkedHashSet<>(2) : capacityWaiters;
+    capacityWaiters = waiters;
+    CapacityWaiter waiter = new CapacityWaiter(payloadBytes, future);
+    waiters.add(waiter);
     notifyCapacityWaiters();
+    return () -> waiters.remove(waiter);
   }
 
   /** Completes the waiters for which {@link #hasCapacity} now holds. */
   public void notifyCapacityWaiters() {
-    if (!completeCapacityWaiters() && !isWaitingForMemory) {
-      isWaitingForMemory = true;
-      context.budget().addWaitingQueue(this::handleReleasedMemory);
+    if (capacityWaiters != null) {
+      context.budget().updateWaiter(this);
     }
+  }
+
+  /** A wait reserves nothing, so one that does not fit delays no other. */
+  @Override
+  public int completeWaits() {
+    if (capacityWaiters == null) {
+      return MemoryBudget.NO_WAIT;
+    }
+    int minPayloadBytes = MemoryBudget.NO_WAIT;
+    Iterator<CapacityWaiter> iterator = capacityWaiters.iterator();
+    while (iterator.hasNext() && minPayloadBytes > 0) {
+      CapacityWaiter waiter = iterator.next();
+      int payloadBytes = waiter.payloadBytes;
+      if (payloadBytes >= minPayloadBytes) {
+        continue;
+      }
+      if (hasCapacity(payloadBytes)) {
+        iterator.remove();
+        waiter.future.complete(null);
+      } else {
+        minPayloadBytes = hasCapacity(0) ? payloadBytes : 0;
+      }
+    }
+    if (capacityWaiters.isEmpty()) {
+      return MemoryBudget.NO_WAIT;
+    }
+    // A log with pending appends checks again when they commit, so it does not compete with the
+    // logs that have none.
+    commits.observeNextCommit();
+    return getAcceptedEnd() > commits.getCommittedEnd() ? MemoryBudget.NO_WAIT : minPayloadBytes;
   }
 
   // A frame calls these six methods while this queue's lock is held.
@@ -306,6 +350,7 @@ public final class AppendQueue implements Frame.Source {
   @Override
   public synchronized void addReturned(PendingAppend append, long previousLocation) {
     returnedEnd = getSentEnd();
+    sentTimestampMillis = getSentTimestampMillis();
     lastLocation = previousLocation;
     backlog.addFirst(append);
     backlogCount++;
@@ -410,6 +455,7 @@ public final class AppendQueue implements Frame.Source {
   private synchronized PendingAppend removeFirstAppend() {
     PendingAppend append = requireNonNull(backlog.getFirst());
     backlog.removeFirst();
+    sentTimestampMillis = Math.max(sentTimestampMillis, append.timestampMillis);
     backlogCount--;
     backlogPayloadBytes -= append.payloadBytes;
     return append;
@@ -481,6 +527,7 @@ public final class AppendQueue implements Frame.Source {
       PendingAppend append =
           new PendingAppend(acceptedEnd, length, timestampMillis, crc, payload, callback);
       if (backlogCount == 0) {
+        sentTimestampMillis = lastTimestampMillis;
         context.backlogListeners().add(listener);
       }
       backlog.addLast(append);
@@ -501,7 +548,6 @@ public final class AppendQueue implements Frame.Source {
     if (!isStorageFull && !isQueueFull && budget.tryReserve(memoryBytes, getPendingBytes())) {
       return;
     }
-    budget.countRefusal();
     String name = commits.getName().toString();
     if (isStorageFull) {
       throw getStorageFullCause().orElseThrow();
@@ -554,24 +600,5 @@ public final class AppendQueue implements Frame.Source {
 
   private synchronized boolean doesBacklogFillWindow() {
     return backlogCount > 0 && countPendingAppends() >= maxInFlightCount;
-  }
-
-  private boolean handleReleasedMemory() {
-    isWaitingForMemory = !completeCapacityWaiters();
-    return !isWaitingForMemory;
-  }
-
-  /** Returns false if a waiter remains that only other logs' commits can give memory. */
-  private boolean completeCapacityWaiters() {
-    while (capacityWaiters != null && !capacityWaiters.isEmpty()) {
-      if (!hasCapacity(capacityWaiters.getFirst().payloadBytes)) {
-        // A log with pending appends checks again when they commit, so it does not delay the logs
-        // that have none.
-        commits.observeNextCommit();
-        return getAcceptedEnd() > commits.getCommittedEnd();
-      }
-      capacityWaiters.removeFirst().future.complete(null);
-    }
-    return true;
   }
 }

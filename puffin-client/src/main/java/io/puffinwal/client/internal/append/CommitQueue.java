@@ -1,5 +1,7 @@
 package io.puffinwal.client.internal.append;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.OutcomeUnknownException;
@@ -11,7 +13,8 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +34,11 @@ final class CommitQueue {
 
   private static final long LATENCY_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private record CommitWaiter(long endSequence, Consumer<@Nullable PuffinException> callback) {}
+  private static final Comparator<CommitWaiter> WAITER_ORDER =
+      Comparator.comparingLong(CommitWaiter::endSequence).thenComparingLong(CommitWaiter::ordinal);
+
+  private record CommitWaiter(
+      long endSequence, long ordinal, Consumer<@Nullable PuffinException> callback) {}
 
   /** The size of the timestamp after each payload, or 0. */
   int timestampBytes;
@@ -54,7 +61,8 @@ final class CommitQueue {
   private long maxLatencyEndNanos;
 
   private boolean isObserved;
-  private @Nullable PriorityQueue<CommitWaiter> waiters;
+  private @Nullable NavigableSet<CommitWaiter> waiters;
+  private long nextWaiterOrdinal;
   private @Nullable PuffinException firstFailure;
 
   CommitQueue(
@@ -129,21 +137,22 @@ final class CommitQueue {
     reportOutcome(sequence, payloadBytes, callback, null);
   }
 
-  /** Calls back with null once the appends below {@code endSequence} commit, or with a failure. */
-  void waitForCommit(long endSequence, Consumer<@Nullable PuffinException> callback) {
+  /** See {@link AppendQueue#waitForCommit}. */
+  Runnable waitForCommit(long endSequence, Consumer<@Nullable PuffinException> callback) {
     if (endSequence <= committedEnd) {
       callback.accept(null);
     } else if (firstFailure != null) {
       callback.accept(firstFailure);
     } else {
       // Concurrent callers register in any order.
-      waiters =
-          waiters == null
-              ? new PriorityQueue<>(2, Comparator.comparingLong(CommitWaiter::endSequence))
-              : waiters;
-      waiters.add(new CommitWaiter(endSequence, callback));
+      NavigableSet<CommitWaiter> set = waiters == null ? new TreeSet<>(WAITER_ORDER) : waiters;
+      waiters = set;
+      CommitWaiter waiter = new CommitWaiter(endSequence, nextWaiterOrdinal++, callback);
+      set.add(waiter);
       isObserved = true;
+      return () -> set.remove(waiter);
     }
+    return () -> {};
   }
 
   /**
@@ -165,7 +174,7 @@ final class CommitQueue {
       reportOutcome(append.sequence, append.payloadBytes, append.callback, failure);
     }
     while (waiters != null && !waiters.isEmpty()) {
-      waiters.remove().callback.accept(firstFailure);
+      requireNonNull(waiters.pollFirst()).callback.accept(firstFailure);
     }
     budget.notifyWaitingQueues();
   }
@@ -179,8 +188,8 @@ final class CommitQueue {
   }
 
   private void completeWaiters() {
-    while (waiters != null && !waiters.isEmpty() && waiters.element().endSequence <= committedEnd) {
-      waiters.remove().callback.accept(null);
+    while (waiters != null && !waiters.isEmpty() && waiters.first().endSequence <= committedEnd) {
+      requireNonNull(waiters.pollFirst()).callback.accept(null);
     }
   }
 

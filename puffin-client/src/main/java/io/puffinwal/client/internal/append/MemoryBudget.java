@@ -1,9 +1,10 @@
 package io.puffinwal.client.internal.append;
 
-import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the memory of one event loop's pending appends. Any thread reserves; only the loop
@@ -14,6 +15,14 @@ import java.util.function.BooleanSupplier;
  * and those with less are still accepted. See journal/fairness.md.
  */
 public final class MemoryBudget {
+  /** The waits of one log, or of the blocking appends, for released memory. */
+  public interface Waiter {
+    /** Completes the waits that fit. Returns the payload size to wait for, or {@link #NO_WAIT}. */
+    int completeWaits();
+  }
+
+  public static final int NO_WAIT = Integer.MAX_VALUE;
+
   /** An estimate of the memory that an append uses besides its payload. */
   static final int OVERHEAD_BYTES_PER_APPEND = 96;
 
@@ -30,7 +39,10 @@ public final class MemoryBudget {
   private volatile long limitBytes;
   private final AtomicLongArray totals = new AtomicLongArray(RELEASED + 17);
   private final LongAdder refusalCount = new LongAdder();
-  private final ArrayDeque<BooleanSupplier> waitingQueues = new ArrayDeque<>();
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+  /** No waiter needs less, so a release that does not make this size fit visits none. */
+  private int minWaitingBytes = NO_WAIT;
 
   MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -78,19 +90,6 @@ public final class MemoryBudget {
     return getUsedBytes() + payloadBytes + OVERHEAD_BYTES_PER_APPEND > limitBytes - limitBytes / 4;
   }
 
-  /** Runs {@code callback} once {@link #hasMemory} holds. Runs on the event loop. */
-  public void waitForMemory(int payloadBytes, Runnable callback) {
-    addWaitingQueue(
-        () -> {
-          boolean hasMemory = hasMemory(payloadBytes);
-          if (hasMemory) {
-            callback.run();
-          }
-          return hasMemory;
-        });
-    notifyWaitingQueues();
-  }
-
   private long getHeadroomBytes(long logPendingBytes) {
     return Math.min(limitBytes / 4, logPendingBytes * FREE_BYTES_PER_PENDING_BYTE);
   }
@@ -100,7 +99,7 @@ public final class MemoryBudget {
     return totals.get(RESERVED) - released;
   }
 
-  void countRefusal() {
+  public void countRefusal() {
     refusalCount.increment();
   }
 
@@ -113,15 +112,35 @@ public final class MemoryBudget {
     totals.setRelease(RELEASED, totals.getPlain(RELEASED) + byteCount);
   }
 
-  /** {@code queue} returns false while it still lacks memory. Runs on the event loop. */
-  void addWaitingQueue(BooleanSupplier queue) {
-    waitingQueues.add(queue);
+  /**
+   * Completes the waits of {@code waiter} now, and after later releases. Runs on the event loop.
+   */
+  public void updateWaiter(Waiter waiter) {
+    int payloadBytes = waiter.completeWaits();
+    if (payloadBytes == NO_WAIT) {
+      waiters.remove(waiter);
+    } else {
+      waiters.add(waiter);
+      minWaitingBytes = Math.min(minWaitingBytes, payloadBytes);
+    }
   }
 
-  /** Notifies the waiting queues in order, until one still lacks memory. Runs on the event loop. */
+  /** Notifies the waiters in order, while any of them may fit. Runs on the event loop. */
   void notifyWaitingQueues() {
-    while (!waitingQueues.isEmpty() && waitingQueues.getFirst().getAsBoolean()) {
-      waitingQueues.removeFirst();
+    if (waiters.isEmpty()) {
+      return;
     }
+    int remainingBytes = NO_WAIT;
+    for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
+      if (!hasMemory(minWaitingBytes)) {
+        return;
+      }
+      int payloadBytes = iterator.next().completeWaits();
+      if (payloadBytes == NO_WAIT) {
+        iterator.remove();
+      }
+      remainingBytes = Math.min(remainingBytes, payloadBytes);
+    }
+    minWaitingBytes = remainingBytes;
   }
 }

@@ -47,6 +47,13 @@ final class CallbackQueue {
     return future;
   }
 
+  /** Like {@link #wrapFuture}. Completing or cancelling the result also ends {@code wait}. */
+  CompletableFuture<Void> wrapWait(CompletableFuture<Void> wait) {
+    CompletableFuture<Void> future = wrapFuture(wait);
+    var unused = future.handle((value, failure) -> wait.complete(null));
+    return future;
+  }
+
   <T> Flow.Publisher<T> wrapPublisher(Flow.Publisher<T> source) {
     return subscriber -> source.subscribe(new QueuedSubscriber<>(this::addCallback, subscriber));
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -33,6 +34,9 @@ public final class QueuedClient implements PuffinClient {
   private final PuffinClient client;
   private final CallbackExecutor executor;
   private final int maxPendingAppendsPerLog;
+
+  /** The appends that were refused because the executor was behind. */
+  private final LongAdder refusalCount = new LongAdder();
 
   public QueuedClient(PuffinClient client, Executor executor, int maxPendingAppendsPerLog) {
     this.client = client;
@@ -131,7 +135,21 @@ public final class QueuedClient implements PuffinClient {
 
   @Override
   public ClientMetrics getMetrics() {
-    return client.getMetrics();
+    ClientMetrics metrics = client.getMetrics();
+    return new ClientMetrics(
+        metrics.committedAppendCount(),
+        metrics.committedPayloadBytes(),
+        metrics.rejectedAppendCount(),
+        metrics.unknownAppendCount(),
+        metrics.backpressureCount() + refusalCount.sum(),
+        metrics.retransmissionCount(),
+        metrics.openedWriterCount(),
+        metrics.fencedWriterCount(),
+        metrics.rollCount(),
+        metrics.readRecordCount(),
+        metrics.checksumFailureCount(),
+        metrics.activeWriterCount(),
+        metrics.pendingBytes());
   }
 
   @Override
@@ -151,7 +169,8 @@ public final class QueuedClient implements PuffinClient {
     return createQueue()
         .wrapFuture(
             open,
-            writer -> new QueuedWriter(writer, createQueue(), maxPendingAppendsPerLog),
+            writer ->
+                new QueuedWriter(writer, createQueue(), maxPendingAppendsPerLog, refusalCount),
             LogWriter::close);
   }
 

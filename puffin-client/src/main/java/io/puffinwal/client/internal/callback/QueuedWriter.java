@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +29,13 @@ final class QueuedWriter implements LogWriter {
   private final LogWriter writer;
   private final CallbackQueue queue;
   private final int maxOutcomeCount;
+  private final LongAdder refusalCount;
 
   /** The outcomes in the queue. A wait for capacity completes after them, so it needs no check. */
   private final AtomicInteger outcomeCount = new AtomicInteger();
 
-  QueuedWriter(LogWriter writer, CallbackQueue queue, int maxOutcomeCount) {
+  QueuedWriter(LogWriter writer, CallbackQueue queue, int maxOutcomeCount, LongAdder refusalCount) {
+    this.refusalCount = refusalCount;
     this.writer = writer;
     this.queue = queue;
     this.maxOutcomeCount = maxOutcomeCount;
@@ -46,15 +49,30 @@ final class QueuedWriter implements LogWriter {
   @Override
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
     Objects.requireNonNull(callback);
-    if (outcomeCount.get() >= maxOutcomeCount) {
-      throw new QueueFullException(getName(), "maxPendingAppendsPerLog", maxOutcomeCount);
-    }
+    checkOutcomeCount();
     return writer.appendRecord(buffer, offset, length, new QueuedOutcome(callback));
   }
 
   @Override
   public CompletableFuture<Long> importRecord(byte[] payload, long timestampMillis) {
-    return queue.wrapFuture(writer.importRecord(payload, timestampMillis));
+    checkOutcomeCount();
+    AppendFuture future = new AppendFuture();
+    QueuedOutcome outcome = new QueuedOutcome(future);
+    var unused =
+        writer
+            .importRecord(payload, timestampMillis)
+            .whenComplete(
+                (sequence, failure) ->
+                    outcome.handleOutcome(
+                        sequence == null ? -1 : sequence, (PuffinException) failure));
+    return future;
+  }
+
+  private void checkOutcomeCount() {
+    if (outcomeCount.get() >= maxOutcomeCount) {
+      refusalCount.increment();
+      throw new QueueFullException(getName(), "maxPendingAppendsPerLog", maxOutcomeCount);
+    }
   }
 
   @Override
@@ -108,7 +126,7 @@ final class QueuedWriter implements LogWriter {
 
   @Override
   public CompletableFuture<Void> waitForCapacity(int payloadBytes) {
-    return queue.wrapFuture(writer.waitForCapacity(payloadBytes));
+    return queue.wrapWait(writer.waitForCapacity(payloadBytes));
   }
 
   @Override
@@ -128,7 +146,7 @@ final class QueuedWriter implements LogWriter {
 
   @Override
   public CompletableFuture<Void> waitForCommit() {
-    return queue.wrapFuture(writer.waitForCommit());
+    return queue.wrapWait(writer.waitForCommit());
   }
 
   @Override

@@ -135,7 +135,6 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
       positions.add(state.position());
       greatest = Position.max(greatest, state.position());
       commit = Position.mergeCommits(commit, state.commit());
-      maxTimestampMillis = Math.max(maxTimestampMillis, state.maxTimestampMillis());
     }
     if (votes.size() < route.getQuorumSize()) {
       return;
@@ -149,6 +148,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
         // No marker carries the commit position, and the seal prevents a relay.
         route.broadcast(new Commit(id, commit));
       }
+      maxTimestampMillis = computeCommittedTimestamp(votes);
       finishRecovery(settled);
       return;
     }
@@ -158,8 +158,32 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
       shortestEnd = Math.min(shortestEnd, positions.get(index).end());
     }
     if (markerCall == null) {
+      maxTimestampMillis = Math.max(computeCommittedTimestamp(votes), computeDonorTimestamp(votes));
       chooseTail(votes, isSettled, Math.max(greatest.truncationIndex(), commit.truncationIndex()));
     }
+  }
+
+  /**
+   * R28: every quorum bounds the committed records. The lowest bound excludes a longer tail that
+   * this recovery discards.
+   */
+  private long computeCommittedTimestamp(List<Vote<StatusResponse>> votes) {
+    return votes.stream()
+        .mapToLong(vote -> vote.response().state().maxTimestampMillis())
+        .sorted()
+        .skip(route.getQuorumSize() - 1)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** R28: bounds the uncommitted records of the chosen tail. */
+  private long computeDonorTimestamp(List<Vote<StatusResponse>> votes) {
+    return votes.stream()
+        .map(vote -> vote.response().state())
+        .filter(state -> state.position().end() == shortestEnd)
+        .mapToLong(ReplicaState::maxTimestampMillis)
+        .max()
+        .orElseThrow();
   }
 
   /**

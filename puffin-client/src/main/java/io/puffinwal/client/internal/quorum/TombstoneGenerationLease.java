@@ -5,7 +5,10 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * R15: the tombstone generation at which the owner of a log last confirmed that its segment is
@@ -21,6 +24,7 @@ public final class TombstoneGenerationLease {
   private LeaseGroup group = LeaseGroup.NONE;
   private long confirmedTombstoneGeneration;
   private boolean isRenewing;
+  private boolean isCheckingFencing;
 
   /** Creates a lease that fails {@code scope} when a renewal finds a higher promise. */
   public TombstoneGenerationLease(
@@ -70,20 +74,37 @@ public final class TombstoneGenerationLease {
       return;
     }
     isRenewing = true;
+    queryPromise(
+        tombstoneGeneration,
+        votes -> {
+          isRenewing = false;
+          confirm(StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes));
+          if (confirmedTombstoneGeneration < tombstoneGeneration) {
+            cluster.getLoop().schedule(NodeChannel.TICK.toNanos(), this::renew);
+          }
+        });
+  }
+
+  /** Asks the metadata log for a higher promise, unless it is being asked. */
+  public void checkFencing() {
+    if (!isRenewing && !isCheckingFencing) {
+      isCheckingFencing = true;
+      queryPromise(cluster.getState().tombstoneGeneration(), votes -> isCheckingFencing = false);
+    }
+  }
+
+  private void queryPromise(
+      long tombstoneGeneration, Consumer<List<Vote<StatusResponse>>> onNotFenced) {
     new StatusCall(
             cluster,
             scope,
             new GetStatus(metadataLogId, tombstoneGeneration),
             votes -> {
               long promise = StatusCall.getMaxPromise(votes);
-              isRenewing = false;
               if (promise > epoch) {
                 scope.fail(AppendCall.createFencedException(metadataLogId, epoch, promise));
-                return;
-              }
-              confirm(StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes));
-              if (confirmedTombstoneGeneration < tombstoneGeneration) {
-                cluster.getLoop().schedule(NodeChannel.TICK.toNanos(), this::renew);
+              } else {
+                onNotFenced.accept(votes);
               }
             })
         .start();

@@ -1,50 +1,152 @@
 package io.puffinwal.client.internal.writer;
 
+import io.puffinwal.client.internal.append.AppendQueue;
+import io.puffinwal.client.internal.append.MemoryBudget;
+import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClientFuture;
+import io.puffinwal.client.internal.cluster.Watcher;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * A FIFO queue of blocked threads, whose head alone waits for capacity. No monitor is held during a
- * wait, which would pin a virtual thread. Thread-safe.
+ * Admits the blocking appends of one event loop's logs to scarce memory in FIFO order, so that
+ * small records do not starve a large one. While stalled logs hold the memory that the first one
+ * needs, those that fit overtake it. Only the methods that say so are thread-safe.
  */
-final class AdmissionQueue {
-  private final ReentrantLock lock = new ReentrantLock(/* fair= */ true);
-  private final IntFunction<CompletableFuture<Void>> startWait;
+final class AdmissionQueue implements MemoryBudget.Waiter, Watcher {
+  /** Appends overtake after they have waited this long without a new minimum of the used memory. */
+  private static final int STALL_TICKS = 4;
 
-  /** The next head reuses an incomplete wait, so that timeouts do not accumulate waiters. */
-  private @Nullable ClientFuture<Void> capacity;
+  /** Overtaking appends keep the memory in use, so the order is tried again after this long. */
+  private static final int OVERTAKING_TICKS = 40;
 
-  /** {@code startWait} takes a payload size and returns a future that an I/O thread completes. */
-  AdmissionQueue(IntFunction<CompletableFuture<Void>> startWait) {
-    this.startWait = startWait;
-  }
+  /** Keeps the sum of {@code admittedBytes} and a payload size within an int. */
+  private static final int MAX_ADMITTED_BYTES = 1 << 30;
 
-  void acquireHead(long deadlineNanos) throws InterruptedException, TimeoutException {
-    if (!lock.tryLock(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-      throw new TimeoutException();
+  /** One caller's position in the queue, and then its share of the free memory. */
+  final class Ticket implements AutoCloseable {
+    private final AppendQueue queue;
+    private final int payloadBytes;
+    private final ClientFuture<Void> admission;
+
+    // Used only on the event loop.
+    private boolean isAdmitted;
+
+    private Ticket(AppendQueue queue, int payloadBytes) {
+      this.queue = queue;
+      this.payloadBytes = payloadBytes;
+      admission =
+          (ClientFuture<Void>)
+              dispatcher.<Void>submit(this::enqueue, (future, cause) -> future.complete(null));
+      ticketCount.incrementAndGet();
+    }
+
+    /** Completes when the record may be offered, or after its writer has stopped. Thread-safe. */
+    ClientFuture<Void> getAdmission() {
+      return admission;
+    }
+
+    /** Follows the offer or the caller's timeout. Thread-safe. */
+    @Override
+    public void close() {
+      ticketCount.decrementAndGet();
+      admission.complete(null);
+      dispatcher.tryExecute(this::release);
+    }
+
+    private void enqueue(CompletableFuture<Void> future) {
+      waitingTickets.put(this, future);
+      budget.updateWaiter(AdmissionQueue.this);
+    }
+
+    private void release() {
+      waitingTickets.remove(this);
+      admittedBytes -= isAdmitted ? payloadBytes : 0;
+      budget.updateWaiter(AdmissionQueue.this);
     }
   }
 
-  void releaseHead() {
-    lock.unlock();
+  private final CallDispatcher dispatcher;
+  private final MemoryBudget budget;
+  private final AtomicInteger ticketCount = new AtomicInteger();
+  private final Map<Ticket, CompletableFuture<Void>> waitingTickets = new LinkedHashMap<>();
+
+  /** The payloads of the admitted tickets that are still open. */
+  private int admittedBytes;
+
+  private long minUsedBytes = Long.MAX_VALUE;
+  private int stalledTicks;
+
+  AdmissionQueue(CallDispatcher dispatcher, MemoryBudget budget) {
+    this.dispatcher = dispatcher;
+    this.budget = budget;
   }
 
-  /** Only the head may call it. */
-  void waitForCapacity(int payloadBytes, long deadlineNanos)
-      throws InterruptedException, TimeoutException, ExecutionException {
-    long timeoutNanos = deadlineNanos - System.nanoTime();
-    if (timeoutNanos <= 0) {
-      throw new TimeoutException();
+  /** Returns true if a record must wait for memory or behind other callers. Thread-safe. */
+  boolean requiresTicket(int payloadBytes) {
+    return budget.isScarce(payloadBytes)
+        && (ticketCount.get() > 0 || !budget.hasMemory(payloadBytes));
+  }
+
+  /** Thread-safe. */
+  Ticket createTicket(AppendQueue queue, int payloadBytes) {
+    return new Ticket(queue, payloadBytes);
+  }
+
+  @Override
+  public int completeWaits() {
+    int minPayloadBytes = MemoryBudget.NO_WAIT;
+    var iterator = waitingTickets.entrySet().iterator();
+    while (iterator.hasNext()) {
+      Map.Entry<Ticket, CompletableFuture<Void>> entry = iterator.next();
+      Ticket ticket = entry.getKey();
+      if (admittedBytes < MAX_ADMITTED_BYTES
+          && budget.hasMemory(admittedBytes + ticket.payloadBytes)) {
+        ticket.isAdmitted = true;
+        admittedBytes += ticket.payloadBytes;
+        entry.getValue().complete(null);
+        iterator.remove();
+        if (minPayloadBytes == MemoryBudget.NO_WAIT) {
+          resetStall();
+        }
+      } else if (stalledTicks < STALL_TICKS) {
+        return ticket.payloadBytes;
+      } else {
+        minPayloadBytes = Math.min(minPayloadBytes, ticket.payloadBytes);
+      }
     }
-    if (capacity == null || capacity.isDone()) {
-      capacity = (ClientFuture<Void>) startWait.apply(payloadBytes);
+    return minPayloadBytes;
+  }
+
+  @Override
+  public void handleTick() {
+    if (waitingTickets.isEmpty()) {
+      resetStall();
+      return;
     }
-    capacity.waitForIoThread(timeoutNanos);
+    waitingTickets.forEach(
+        (ticket, admission) -> {
+          if (ticket.queue.isStopped()) {
+            admission.complete(null);
+          }
+        });
+    if (stalledTicks >= STALL_TICKS + OVERTAKING_TICKS) {
+      resetStall();
+    }
+    long usedBytes = budget.getUsedBytes();
+    if (stalledTicks < STALL_TICKS && (usedBytes < minUsedBytes || waitingTickets.size() == 1)) {
+      minUsedBytes = usedBytes;
+      stalledTicks = 0;
+    } else {
+      stalledTicks++;
+    }
+    budget.updateWaiter(this);
+  }
+
+  private void resetStall() {
+    minUsedBytes = Long.MAX_VALUE;
+    stalledTicks = 0;
   }
 }

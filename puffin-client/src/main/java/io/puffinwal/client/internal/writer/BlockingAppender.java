@@ -8,12 +8,14 @@ import io.puffinwal.client.AppendPendingException;
 import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.append.AppendQueue;
 import io.puffinwal.client.internal.cluster.AppendFuture;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
+import io.puffinwal.client.internal.cluster.ClientFuture;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * The blocking appends of one writer. Each caller offers its own record, so no timeout or interrupt
@@ -22,14 +24,15 @@ import java.util.function.BooleanSupplier;
 final class BlockingAppender {
   private final LogWriter writer;
   private final WriterContext context;
-  private final BooleanSupplier isStopped;
-  private final AdmissionQueue callers;
+  private final AppendQueue queue;
 
-  BlockingAppender(LogWriter writer, WriterContext context, BooleanSupplier isStopped) {
+  /** Orders the callers. A monitor would pin a virtual thread during its wait. */
+  private final ReentrantLock callerLock = new ReentrantLock(/* fair= */ true);
+
+  BlockingAppender(LogWriter writer, WriterContext context, AppendQueue queue) {
     this.writer = writer;
     this.context = context;
-    this.isStopped = isStopped;
-    callers = new AdmissionQueue(writer::waitForCapacity);
+    this.queue = queue;
   }
 
   /** Implements {@link LogWriter#appendRecordBlocking} for a valid {@code payload}. */
@@ -48,6 +51,9 @@ final class BlockingAppender {
       if (isInterrupted) {
         Thread.currentThread().interrupt();
       }
+      if (sequence < 0) {
+        context.scheduler().getBudget().countRefusal();
+      }
       throw sequence < 0
           ? new AppendNotAcceptedException(
               writer.getName(), timeout, isInterrupted, writer.isStorageFull())
@@ -58,35 +64,49 @@ final class BlockingAppender {
   /** Returns the accepted record's sequence. If it throws, the record was not accepted. */
   private long offerRecord(byte[] payload, AppendFuture outcome, long deadlineNanos)
       throws InterruptedException, TimeoutException, ExecutionException {
-    callers.acquireHead(deadlineNanos);
+    if (!callerLock.tryLock(deadlineNanos - System.nanoTime(), NANOSECONDS)) {
+      throw new TimeoutException();
+    }
     try {
       while (true) {
         try {
-          return context.scheduler().getBudget().isScarce(payload.length)
-                  && !isStopped.getAsBoolean()
+          return context.memoryWaiters().requiresTicket(payload.length) && !queue.isStopped()
               ? offerRecordAfterOtherLogs(payload, outcome, deadlineNanos)
-              : writer.appendRecord(payload, 0, payload.length, outcome);
+              : queue.appendRecord(payload, 0, payload.length, outcome);
         } catch (BackpressureException e) {
-          callers.waitForCapacity(payload.length, deadlineNanos);
+          waitForCapacity(payload.length, deadlineNanos);
         }
       }
     } finally {
-      callers.releaseHead();
+      callerLock.unlock();
+    }
+  }
+
+  private void waitForCapacity(int payloadBytes, long deadlineNanos)
+      throws InterruptedException, TimeoutException, ExecutionException {
+    checkDeadline(deadlineNanos);
+    var capacity = (ClientFuture<Void>) writer.waitForCapacity(payloadBytes);
+    try {
+      capacity.waitForIoThread(deadlineNanos - System.nanoTime());
+    } finally {
+      // Removes the wait after a timeout or an interrupt.
+      capacity.complete(null);
     }
   }
 
   /** Waits only for memory, so that a log that is full or stalled delays no other log. */
   private long offerRecordAfterOtherLogs(byte[] payload, AppendFuture outcome, long deadlineNanos)
       throws InterruptedException, TimeoutException, ExecutionException {
-    AdmissionQueue memoryWaiters = context.memoryWaiters();
-    memoryWaiters.acquireHead(deadlineNanos);
-    try {
-      if (!context.scheduler().getBudget().hasMemory(payload.length)) {
-        memoryWaiters.waitForCapacity(payload.length, deadlineNanos);
-      }
-      return writer.appendRecord(payload, 0, payload.length, outcome);
-    } finally {
-      memoryWaiters.releaseHead();
+    try (var ticket = context.memoryWaiters().createTicket(queue, payload.length)) {
+      ticket.getAdmission().waitForIoThread(deadlineNanos - System.nanoTime());
+      checkDeadline(deadlineNanos);
+      return queue.appendRecord(payload, 0, payload.length, outcome);
+    }
+  }
+
+  private static void checkDeadline(long deadlineNanos) throws TimeoutException {
+    if (deadlineNanos - System.nanoTime() <= 0) {
+      throw new TimeoutException();
     }
   }
 }

@@ -22,6 +22,7 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.Release;
+import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
@@ -178,7 +179,7 @@ final class LogOpener {
         isSealed = true;
         votes.removeIf(vote -> vote.result() != Result.OK);
         tombstoneGeneration = StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes);
-        recoverLog(votes);
+        startClock(votes);
       } else if (!canRetryAbove(promise) || (promise > epoch && hasLostRace(votes))) {
         if (votes.stream().anyMatch(vote -> vote.result() != Result.OK)) {
           scope.fail(new FencedException(metadataLogId.name().toString(), epoch, promise));
@@ -303,7 +304,19 @@ final class LogOpener {
       }
     }
 
-    private void recoverLog(List<Vote<StatusResponse>> grants) {
+    private void startClock(List<Vote<StatusResponse>> grants) {
+      ClockEstimate estimate =
+          ClockEstimate.computeEstimate(
+              cluster.getLoop(), startNanos, grants, route.getQuorumSize());
+      if (estimate.isConclusive()) {
+        recoverLog(grants, estimate.clock());
+      } else {
+        GetStatus request = new GetStatus(metadataLogId, tombstoneGeneration);
+        new ClockQuery(cluster, scope, request, result -> recoverLog(grants, result)).start();
+      }
+    }
+
+    private void recoverLog(List<Vote<StatusResponse>> grants, LogClock epochClock) {
       ReplicaState donor = StatusCall.selectDonor(grants);
       Position commit = Position.ZERO;
       for (Vote<StatusResponse> grant : grants) {
@@ -329,11 +342,11 @@ final class LogOpener {
         entry = entry.confirmTruncation(entry.truncationPoint());
         cleaner.deleteSegments(entry);
       }
-      clock = LogClock.startClock(cluster.getLoop(), startNanos, grants);
+      clock = epochClock;
       recoverSegment(
           entry,
           cleaner,
-          new Opening(clock.startMillis(), grants.get(0).response().principal()),
+          new Opening(epochClock.startMillis(), grants.get(0).response().principal()),
           donor.position().end() + 1,
           commit);
     }

@@ -48,6 +48,9 @@ final class OwnedLog implements CallDispatcher.PendingCall {
   /** A log's appends wait during its move, so it must not queue behind many others. */
   private static final int MAX_CONCURRENT_MOVE_COUNT = 128;
 
+  /** A drain can last as long as nodes refuse the log's records, so it then counts as no move. */
+  private static final long MAX_COUNTED_DRAIN_NANOS = 1_000_000_000L;
+
   /** A cleanup waits one to two times as long, so it neither joins nor repeats a mass takeover. */
   private static final long CLEANUP_DELAY_NANOS = 10_000_000_000L;
 
@@ -73,6 +76,7 @@ final class OwnedLog implements CallDispatcher.PendingCall {
 
   private @Nullable PuffinException stopCause;
 
+  private boolean isRolling;
   private boolean isDeleting;
   private EventLoop.@Nullable Timer cleanupTimer;
 
@@ -102,7 +106,8 @@ final class OwnedLog implements CallDispatcher.PendingCall {
             log.confirmedTombstoneGeneration(),
             this::handleLeaseChange);
     metadataLog = new MetadataLogWriter(cluster, scope, log, this::scheduleCleanup);
-    truncations = new TruncationWriter(cluster, log.entry().truncationPoint());
+    truncations =
+        new TruncationWriter(cluster, log.entry().truncationPoint(), this::releaseClosedSegments);
     appender = startAppender();
     if (releases != null || log.entry().segments().size() > 1) {
       scheduleCleanup();
@@ -182,18 +187,25 @@ final class OwnedLog implements CallDispatcher.PendingCall {
 
   /** R11. Does nothing while the log is rolling or after it has stopped. */
   void rollSegment(int partition) {
-    if (isDeleting || scope.isEnded() || !context.rollingScopes().add(scope)) {
+    if (isDeleting || scope.isEnded() || isRolling) {
       return;
     }
+    isRolling = true;
+    context.rollingScopes().add(scope);
+    EventLoop.Timer drainTimer =
+        cluster
+            .getLoop()
+            .schedule(MAX_COUNTED_DRAIN_NANOS, () -> context.rollingScopes().remove(scope));
     appender.drain(
         () -> {
+          drainTimer.cancel();
           cancelLeaseRegistration();
           long truncationPoint = truncations.leaveSegment();
           metadataLog.updateEntry(
               entry ->
                   entry
                       .truncateBelow(truncationPoint)
-                      .raiseTimestamp(queue.getLastTimestampMillis())
+                      .raiseTimestamp(queue.getSentTimestampMillis())
                       .rollSegment(queue.getCommittedEnd(), partition),
               this::finishRoll);
         });
@@ -208,13 +220,7 @@ final class OwnedLog implements CallDispatcher.PendingCall {
       future.complete(null);
     } else {
       Scope operation = startOperation("truncateLog", future::completeExceptionally);
-      truncations.truncateBelow(
-          sequence,
-          operation,
-          () -> {
-            releaseClosedSegments();
-            completeOperation(operation, future);
-          });
+      truncations.truncateBelow(sequence, operation, () -> completeOperation(operation, future));
     }
   }
 
@@ -258,6 +264,11 @@ final class OwnedLog implements CallDispatcher.PendingCall {
     truncations.truncateBelow(0, operation, () -> completeOperation(operation, future));
   }
 
+  /** Stops the writer if its metadata log has promised a later epoch. */
+  void checkFencing() {
+    lease.checkFencing();
+  }
+
   /** Stops at once. Sent appends become unknown. */
   void terminate(PuffinException cause) {
     stopSending(cause);
@@ -284,7 +295,7 @@ final class OwnedLog implements CallDispatcher.PendingCall {
     appender.close();
     cancelLeaseRegistration();
     metadataLog.updateEntry(
-        entry -> entry.raiseTimestamp(queue.getLastTimestampMillis()).deleteLog(endSequence),
+        entry -> entry.raiseTimestamp(queue.getSentTimestampMillis()).deleteLog(endSequence),
         () -> {
           operation.end();
           truncations.confirmTruncation(endSequence);
@@ -331,6 +342,7 @@ final class OwnedLog implements CallDispatcher.PendingCall {
   }
 
   private void finishRoll() {
+    isRolling = false;
     context.rollingScopes().remove(scope);
     if (!isDeleting && !scope.isEnded()) {
       cluster.getCounters().add(Counters.Name.ROLLS, 1);

@@ -14,8 +14,8 @@ import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +29,13 @@ final class TruncationWriter {
   private record Call(Scope operation, Runnable onCommit) {}
 
   private final ClusterView cluster;
+  private final Runnable onTruncated;
 
-  /** The calls that the next truncation answers. An idle log keeps no list. */
-  private List<Call> waitingCalls = List.of();
+  /** The unfinished calls that the next truncation answers. An idle log keeps no set. */
+  private Set<Call> waitingCalls = Set.of();
+
+  /** Whether the next truncation removes records. It is sent even if its calls have timed out. */
+  private boolean isTruncationRequested;
 
   private volatile long committedPoint;
   private volatile long requestedPoint;
@@ -43,8 +47,10 @@ final class TruncationWriter {
 
   private @Nullable Attempt attempt;
 
-  TruncationWriter(ClusterView cluster, long truncationPoint) {
+  /** {@code onTruncated} precedes the callbacks of calls with a positive sequence. */
+  TruncationWriter(ClusterView cluster, long truncationPoint, Runnable onTruncated) {
     this.cluster = cluster;
+    this.onTruncated = onTruncated;
     committedPoint = truncationPoint;
     requestedPoint = truncationPoint;
   }
@@ -62,14 +68,19 @@ final class TruncationWriter {
   /** Runs {@code onCommit} once a truncation point of at least {@code sequence} is committed. */
   void truncateBelow(long sequence, Scope operation, Runnable onCommit) {
     requestedPoint = Math.max(requestedPoint, sequence);
-    waitingCalls = waitingCalls.isEmpty() ? new ArrayList<>(1) : waitingCalls;
-    waitingCalls.add(new Call(operation, onCommit));
+    isTruncationRequested |= sequence > 0;
+    if (!operation.isEnded()) {
+      Call call = new Call(operation, onCommit);
+      waitingCalls = waitingCalls.isEmpty() ? new LinkedHashSet<>(2) : waitingCalls;
+      waitingCalls.add(call);
+      operation.addEndListener(() -> removeCall(call));
+    }
     sendTruncation();
   }
 
   /** Runs {@code onCommit} after the callbacks of all earlier calls. */
   void waitForTruncations(Scope operation, Runnable onCommit) {
-    if (attempt == null && waitingCalls.isEmpty()) {
+    if (attempt == null && !hasRequests()) {
       onCommit.run();
     } else {
       truncateBelow(0, operation, onCommit);
@@ -90,8 +101,10 @@ final class TruncationWriter {
     segment = null;
     if (attempt != null) {
       attempt.cancelAppend();
-      attempt.calls.addAll(waitingCalls);
-      waitingCalls = attempt.calls;
+      Set<Call> calls = new LinkedHashSet<>(attempt.calls);
+      calls.addAll(waitingCalls);
+      waitingCalls = calls;
+      isTruncationRequested |= attempt.removesRecords;
       attempt = null;
     }
     return requestedPoint;
@@ -108,22 +121,34 @@ final class TruncationWriter {
     sendTruncation();
   }
 
-  private List<Call> takeWaitingCalls() {
-    List<Call> calls = waitingCalls;
-    waitingCalls = List.of();
+  private boolean hasRequests() {
+    return isTruncationRequested || !waitingCalls.isEmpty();
+  }
+
+  private void removeCall(Call call) {
+    if (waitingCalls.contains(call)) {
+      waitingCalls.remove(call);
+    }
+  }
+
+  private Set<Call> takeWaitingCalls() {
+    Set<Call> calls = waitingCalls;
+    waitingCalls = Set.of();
     return calls;
   }
 
   private void sendTruncation() {
-    if (segment != null && attempt == null && !waitingCalls.isEmpty()) {
+    if (segment != null && attempt == null && hasRequests()) {
       attempt = new Attempt(segment);
+      isTruncationRequested = false;
       requireNonNull(appender).sendTruncation(attempt.index, attempt::handleFrameOutcome);
     }
   }
 
   /** The truncation in flight. */
   private final class Attempt {
-    private final List<Call> calls = takeWaitingCalls();
+    private final Set<Call> calls = takeWaitingCalls();
+    private final boolean removesRecords = isTruncationRequested;
     private final long point = requestedPoint;
     private final OpenSegment target;
     private final long index;
@@ -180,6 +205,9 @@ final class TruncationWriter {
       attempt = null;
       confirmTruncation(point);
       sendTruncation();
+      if (removesRecords) {
+        onTruncated.run();
+      }
       calls.forEach(call -> call.onCommit.run());
     }
   }

@@ -17,10 +17,12 @@ import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.AsyncSemaphore;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -35,6 +37,11 @@ public final class WriteService implements Watcher {
   /** Half of these opens run at once. At 30 ms each, that is 34,000 per second. */
   private static final int OPEN_PERMIT_COUNT = 2048;
 
+  /** 45 s. The tombstone generation rises sooner, unless the metadata store is unavailable. */
+  private static final int FENCING_CHECK_TICKS = 900;
+
+  private static final int FENCING_CHECK_SPREAD_TICKS = 200;
+
   private final ClusterView cluster;
   private final CallDispatcher dispatcher;
   private final MemoryBudget budget;
@@ -44,7 +51,11 @@ public final class WriteService implements Watcher {
 
   private final Set<OwnedLog> logs = new LinkedHashSet<>();
 
+  private final Queue<OwnedLog> uncheckedLogs = new ArrayDeque<>();
+
   private long tombstoneGeneration;
+  private long lastCheckTick;
+  private int checksPerTick;
 
   public WriteService(ClusterView cluster, CallDispatcher dispatcher, ReadService reads) {
     this.cluster = cluster;
@@ -60,17 +71,19 @@ public final class WriteService implements Watcher {
         };
     scheduler = new AppendScheduler(cluster, placement, delays);
     budget = scheduler.getBudget();
+    AdmissionQueue memoryWaiters = new AdmissionQueue(dispatcher, budget);
     context =
         new WriterContext(
             cluster,
             dispatcher,
             reads,
             scheduler,
-            new AdmissionQueue(this::waitForMemory),
+            memoryWaiters,
             new LinkedHashMap<>(),
             placement,
             new HashSet<>());
     cluster.setSlowLogsHandler(new SlowLogReporter(cluster.getLoop(), logs)::handleRequest);
+    cluster.addWatcher(memoryWaiters);
     cluster.addWatcher(this);
   }
 
@@ -132,14 +145,22 @@ public final class WriteService implements Watcher {
   public void handleStateChange() {
     if (tombstoneGeneration != cluster.getState().tombstoneGeneration()) {
       tombstoneGeneration = cluster.getState().tombstoneGeneration();
+      lastCheckTick = cluster.getTick();
       context.leaseRenewers().values().forEach(LeaseRenewer::renewLeases);
     }
   }
 
-  private CompletableFuture<Void> waitForMemory(int payloadBytes) {
-    return dispatcher.submit(
-        future -> budget.waitForMemory(payloadBytes, () -> future.complete(null)),
-        (future, cause) -> future.complete(null));
+  /** Idle writers learn of a successor when they renew their leases, or else from this check. */
+  @Override
+  public void handleTick() {
+    if (cluster.getTick() - lastCheckTick >= FENCING_CHECK_TICKS) {
+      lastCheckTick = cluster.getTick();
+      uncheckedLogs.addAll(logs);
+      checksPerTick = 1 + logs.size() / FENCING_CHECK_SPREAD_TICKS;
+    }
+    for (int count = 0; count < checksPerTick && !uncheckedLogs.isEmpty(); count++) {
+      uncheckedLogs.remove().checkFencing();
+    }
   }
 
   private void removeLog(OwnedLog log) {

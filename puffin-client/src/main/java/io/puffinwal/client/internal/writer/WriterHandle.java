@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.AppendRejectedException;
+import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
@@ -25,7 +26,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +48,7 @@ public final class WriterHandle implements LogWriter {
     this.context = context;
     this.log = log;
     queue = log.getQueue();
-    blockingAppender = new BlockingAppender(this, context, queue::isStopped);
+    blockingAppender = new BlockingAppender(this, context, queue);
     this.name = name.toString();
     openedEntry = entry;
     epoch = entry.epoch();
@@ -117,7 +119,12 @@ public final class WriterHandle implements LogWriter {
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
     Objects.checkFromIndexSize(offset, length, buffer.length);
     checkPayloadBytes(length);
-    return queue.appendRecord(buffer, offset, length, requireNonNull(callback));
+    try {
+      return queue.appendRecord(buffer, offset, length, requireNonNull(callback));
+    } catch (BackpressureException e) {
+      context.scheduler().getBudget().countRefusal();
+      throw e;
+    }
   }
 
   @Override
@@ -133,6 +140,9 @@ public final class WriterHandle implements LogWriter {
       queue.appendRecord(payload, 0, payload.length, timestampMillis, future);
     } catch (AppendRejectedException e) {
       future.completeExceptionally(e);
+    } catch (BackpressureException e) {
+      context.scheduler().getBudget().countRefusal();
+      throw e;
     }
     return future;
   }
@@ -156,11 +166,9 @@ public final class WriterHandle implements LogWriter {
       completed.complete(null);
       return completed;
     }
-    return context
-        .dispatcher()
-        .submit(
-            future -> queue.waitForCapacity(payloadBytes, future),
-            (future, cause) -> future.complete(null));
+    return submitWait(
+        future -> queue.waitForCapacity(payloadBytes, future),
+        (future, cause) -> future.complete(null));
   }
 
   @Override
@@ -181,7 +189,7 @@ public final class WriterHandle implements LogWriter {
   @Override
   public CompletableFuture<Void> waitForCommit() {
     long endSequence = queue.getAcceptedEnd();
-    Consumer<CompletableFuture<Void>> wait =
+    Function<CompletableFuture<Void>, Runnable> wait =
         future ->
             queue.waitForCommit(
                 endSequence,
@@ -193,13 +201,29 @@ public final class WriterHandle implements LogWriter {
                   }
                 });
     // After termination, the queue no longer changes and any thread may read it.
+    return submitWait(
+        wait,
+        (future, cause) -> {
+          var unused = log.getTermination().thenApply(termination -> wait.apply(future));
+        });
+  }
+
+  /**
+   * Starts a wait without a timeout on the event loop. The task that {@code startWait} returns
+   * frees it, because the application may complete or cancel the future long before.
+   */
+  private CompletableFuture<Void> submitWait(
+      Function<CompletableFuture<Void>, Runnable> startWait,
+      BiConsumer<CompletableFuture<Void>, PuffinException> onAbort) {
     return context
         .dispatcher()
         .submit(
-            wait,
-            (future, cause) -> {
-              var unused = log.getTermination().thenRun(() -> wait.accept(future));
-            });
+            future -> {
+              Runnable cancelWait = startWait.apply(future);
+              var unused =
+                  future.handle((value, failure) -> context.dispatcher().tryExecute(cancelWait));
+            },
+            onAbort);
   }
 
   @Override

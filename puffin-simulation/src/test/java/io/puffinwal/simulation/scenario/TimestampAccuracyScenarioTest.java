@@ -1,0 +1,109 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.LogDescription;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.internal.writer.WriterHandle;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** R28: neither wrong clocks nor records that never commit shift timestamps. */
+class TimestampAccuracyScenarioTest extends DirectClientScenario {
+  private static final byte[] PAYLOAD = {1};
+
+  @RepeatedTest(2)
+  void slowOpenWithAWrongClockShiftsNoTimestamp() {
+    startCluster(1);
+    scheduler.skipWallClockTime(Duration.ofDays(1));
+    for (int hours : new int[] {1, -1}) {
+      SimulatedClient owner = startClient();
+      owner.getProcess().shiftWallClock(Duration.ofHours(hours));
+      PuffinClient client = connectClient(owner.getProcess());
+      waitForResult(client.listLogs(""));
+      Runnable heal = disconnect(owner, ZONE_B, ZONE_C);
+      CompletableFuture<LogWriter> open = client.openWriter("log" + hours);
+      runMillis(6_000);
+      heal.run();
+
+      assertHasCurrentTime(client, waitForResult(open));
+    }
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void wrongClocksOfTheWriterAndOneNodeShiftNoTimestamp() {
+    startCluster(1);
+    scheduler.skipWallClockTime(Duration.ofDays(1));
+    getVoter(ZONE_A).getProcess().shiftWallClock(Duration.ofMinutes(5));
+    network.setSendDelay(getVoter(ZONE_C).getHost(), Duration.ofMillis(20));
+    for (int seconds : new int[] {3600, 300, -3600}) {
+      SimulatedProcess process = startClient().getProcess();
+      process.shiftWallClock(Duration.ofSeconds(seconds));
+      PuffinClient client = connectClient(process);
+
+      assertHasCurrentTime(client, waitForResult(client.openWriter("log" + seconds)));
+    }
+  }
+
+  @RepeatedTest(2)
+  void rollIgnoresTheTimestampsOfUnsentRecords() {
+    startCluster(1);
+    SimulatedClient owner = startClient();
+    LogWriter writer = waitForResult(connectClient(owner.getProcess()).openWriter("log"));
+    var first = writer.importRecord(PAYLOAD, 1000);
+    ((WriterHandle) writer).rollSegment(0);
+    runMillis(0);
+    var unsent = writer.importRecord(PAYLOAD, 9000);
+    waitForResult(first);
+    dropMessages(matchSender(owner).and(matchSegmentRequests(MessageType.APPEND)));
+    runMillis(200);
+    killClient(owner);
+
+    assertThat(unsent).isNotDone();
+    assertResumedImportKeepsItsTimestamp();
+  }
+
+  @RepeatedTest(2)
+  void recoveryIgnoresTheTimestampsOfADiscardedTail() {
+    startCluster(1);
+    SimulatedClient owner = startClient();
+    LogWriter writer = waitForResult(connectClient(owner.getProcess()).openWriter("log"));
+    waitForResult(writer.importRecord(PAYLOAD, 1000));
+    runMillis(200);
+    suspendRepair();
+    disconnect(owner, ZONE_B, ZONE_C);
+    var discarded = writer.importRecord(PAYLOAD, 9000);
+    runMillis(50);
+    killClient(owner);
+
+    assertThat(discarded).isNotDone();
+    assertResumedImportKeepsItsTimestamp();
+  }
+
+  private void assertResumedImportKeepsItsTimestamp() {
+    PuffinClient client = connectClient();
+    LogWriter successor = waitForResult(client.openWriter("log"));
+    assertThat(waitForResult(successor.importRecord(PAYLOAD, 2000))).isOne();
+    assertThat(waitForResult(client.openReader("log").readRecords(1, 2, 1000)))
+        .map(LogRecord::timestampMillis)
+        .containsExactly(2000L);
+  }
+
+  /** Outcomes expire by the open's time, which the description shows. */
+  private void assertHasCurrentTime(PuffinClient client, LogWriter writer) {
+    long nowMillis = scheduler.getWallClockNanos() / 1_000_000;
+    waitForResult(writer.appendRecord(PAYLOAD));
+    LogRecord record =
+        waitForResult(client.openReader(writer.getName()).readRecords(0, 1, 1000)).getFirst();
+    LogDescription.Epoch epoch =
+        waitForResult(client.describeLog(writer.getName())).epochs().getFirst();
+    assertThat(record.timestampMillis()).isBetween(nowMillis - 1500, nowMillis + 1500);
+    assertThat(epoch.openTimeMillis()).isBetween(nowMillis - 1500, nowMillis + 1500);
+  }
+}
