@@ -44,9 +44,8 @@ public interface LogWriter extends AutoCloseable {
 
   /**
    * Streams the records of earlier epochs, from {@code startSequenceInclusive} to {@link
-   * #getSettledEndSequence}, like {@link LogReader#replayRecords}. It reuses what the open learned
-   * instead of querying a majority, so a writer that is fenced and does not know it yet may receive
-   * records that its successor has truncated.
+   * #getSettledEndSequence}, like {@link LogReader#replayRecords}. It reuses what the open learned,
+   * and only confirms that no later epoch exists. It therefore needs one round trip less.
    *
    * @throws IllegalArgumentException if the start is negative or above the settled end
    * @throws UnsupportedOperationException only in an application's own implementation, such as a

@@ -6,6 +6,7 @@ import io.puffinwal.client.internal.core.ClientCore;
 import io.puffinwal.client.internal.core.ThreadedClient;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
@@ -51,8 +52,8 @@ public final class PuffinClientBuilder {
 
   /**
    * Sets the id of the only cluster that the client may use, as {@code puffin cluster status}
-   * prints it. Endpoints of other clusters are then ignored. Default: the cluster that the
-   * reachable endpoints belong to; if they disagree, operations fail with {@link
+   * prints it. Endpoints of other clusters are then ignored. Default: the cluster that a majority
+   * of the endpoints belongs to; if two endpoints disagree, operations fail with {@link
    * RequestRefusedException}.
    */
   public PuffinClientBuilder setClusterId(UUID clusterId) {
@@ -154,7 +155,7 @@ public final class PuffinClientBuilder {
    */
   public PuffinClientBuilder setReadAheadBytes(int byteCount) {
     checkMinimum("readAheadBytes", byteCount, 1);
-    readAheadBytes = byteCount;
+    readAheadBytes = Math.min(byteCount, Read.WINDOW_BYTES);
     return this;
   }
 

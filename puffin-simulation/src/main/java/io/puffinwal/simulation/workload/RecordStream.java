@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
   private final SimulatedClient client;
   private final LogHistory log;
-  private LogHistory.Bounds before;
+  private final LogHistory.Bounds before;
   private final long endSequence;
   private final boolean isTail;
   private Flow.@Nullable Subscription subscription;
@@ -59,13 +59,6 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
 
   public @Nullable Throwable getFailure() {
     return failure;
-  }
-
-  /** For a writer's own replay, which follows only its open and its acknowledged truncations. */
-  void ignoreTruncationsAbove(long startSequence) {
-    before =
-        new LogHistory.Bounds(
-            before.epoch(), startSequence, before.endSequence(), before.deletedEpoch());
   }
 
   /** Makes a stream that has not started yet request no page. */

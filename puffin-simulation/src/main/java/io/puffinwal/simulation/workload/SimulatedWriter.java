@@ -32,7 +32,6 @@ public final class SimulatedWriter {
   private final List<AppendHistory> unknownAppends = new ArrayList<>();
   private @Nullable PuffinException termination;
   private @Nullable BackpressureException lastRefusal;
-  private long acknowledgedStartSequence;
   private int pendingWaitCount;
   private boolean hasRejection;
   private boolean isStopRequested;
@@ -42,7 +41,6 @@ public final class SimulatedWriter {
     this.client = client;
     this.log = log;
     this.writer = writer;
-    acknowledgedStartSequence = writer.getStartSequence();
     writer
         .waitForTermination()
         .whenComplete(
@@ -74,7 +72,6 @@ public final class SimulatedWriter {
   public RecordStream replayRecords(long startSequence) {
     RecordStream stream =
         new RecordStream(client, log, startSequence, getSettledEndSequence(), false);
-    stream.ignoreTruncationsAbove(acknowledgedStartSequence);
     writer.replayRecords(startSequence).subscribe(stream);
     return stream;
   }
@@ -166,7 +163,6 @@ public final class SimulatedWriter {
         result -> {
           client.oracle.countPath(RarePath.LOG_TRUNCATED);
           log.proveStart(startSequence);
-          acknowledgedStartSequence = Math.max(acknowledgedStartSequence, startSequence);
           return startSequence;
         },
         this::isStopCause);

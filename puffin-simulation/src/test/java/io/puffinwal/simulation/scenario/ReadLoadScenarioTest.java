@@ -95,7 +95,7 @@ class ReadLoadScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void replaysAsTheOwnerWithoutAQuery() {
+  void replaysAsTheOwnerWithOneQueryOfTheMetadataLog() {
     startCluster(1);
     commitRecords(openWriter(), 3);
     commitRecords(openWriter(), 4);
@@ -108,7 +108,7 @@ class ReadLoadScenarioTest extends Scenario {
 
     assertThat(replay.getFailure()).isNull();
     assertThat(replay.getNextSequence()).isEqualTo(7);
-    assertThat(queries.getCount()).isZero();
+    assertThat(queries.getCount()).as("one request per zone").isEqualTo(3);
   }
 
   @RepeatedTest(SEED_COUNT)

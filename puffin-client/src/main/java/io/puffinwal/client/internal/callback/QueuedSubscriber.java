@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.callback;
 import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
+import io.puffinwal.client.internal.cluster.DeferredSubscriber;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Flow;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Passes a stream's signals through a {@link CallbackQueue}. It requests one page at a time, so
  * unbounded demand does not fill that queue. Thread-safe.
  */
-final class QueuedSubscriber<T> implements Flow.Subscriber<T>, Flow.Subscription {
+final class QueuedSubscriber<T> implements DeferredSubscriber<T>, Flow.Subscription {
   private final Executor queue;
   private final Flow.Subscriber<? super T> subscriber;
   private volatile Flow.@Nullable Subscription upstream;
@@ -32,13 +33,20 @@ final class QueuedSubscriber<T> implements Flow.Subscriber<T>, Flow.Subscription
   }
 
   @Override
+  public void queuePage(T page, Runnable onDequeued) {
+    queue.execute(onDequeued);
+    onNext(page);
+  }
+
+  @Override
   public void onNext(T page) {
     queueSignal(
         () -> {
+          subscriber.onNext(page);
+          // Only now, so that a blocked subscriber holds no reserve slot that other streams need.
           if (--demand > 0) {
             requireNonNull(upstream).request(1);
           }
-          subscriber.onNext(page);
         });
   }
 

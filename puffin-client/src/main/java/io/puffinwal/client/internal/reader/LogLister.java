@@ -7,6 +7,7 @@ import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.TailQuery;
 import io.puffinwal.client.internal.quorum.Vote;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ListMetadataLogs;
 import io.puffinwal.protocol.message.Message;
@@ -48,10 +49,14 @@ public final class LogLister {
     this.onEnd = onEnd;
   }
 
-  /** Returns the later state of a metadata log, with the cursors of both. */
+  /**
+   * Returns the later state of a metadata log, with the commit position and the cursors of both.
+   */
   public static ReplicaState mergeStates(ReplicaState left, ReplicaState right) {
     ReplicaState later = right.position().isAfter(left.position()) ? right : left;
-    return later.withCursors(left.cursors().mergeWith(right.cursors()));
+    return later
+        .withCommit(Position.max(left.commit(), right.commit()))
+        .withCursors(left.cursors().mergeWith(right.cursors()));
   }
 
   void startPartition(int partition) {

@@ -132,6 +132,9 @@ final class PageFetcher implements Watcher {
       cluster.getOperations().restartTimeout(requireNonNull(operation));
       hedgeTick = Math.min(tick + HEDGE_TICKS, lastSendTick + OVERDUE_TICKS);
     }
+    if (attempts.stream().anyMatch(this::isReceiving)) {
+      cluster.getOperations().restartTimeout(requireNonNull(operation));
+    }
     if (tick < hedgeTick && hasResponsiveAttempt()) {
       return;
     }
@@ -182,6 +185,9 @@ final class PageFetcher implements Watcher {
     }
     if (!hasResponsiveAttempt()) {
       releasePermit();
+      if (!isAwaitingPermit && !scope.isEnded()) {
+        scope.reportBlocked();
+      }
     }
   }
 
@@ -248,8 +254,14 @@ final class PageFetcher implements Watcher {
         && scheduler.hasDeliveredWithin(attempt.nodeId, 1);
   }
 
+  private boolean isReceiving(Attempt attempt) {
+    return !failedNodeIds.contains(attempt.nodeId)
+        && cluster.getChannel(attempt.nodeId, TrafficClass.BULK).isReceivingMessage();
+  }
+
   private boolean isLost(Attempt attempt) {
     return cluster.getTick() - attempt.startTick >= OVERDUE_TICKS
+        && !isReceiving(attempt)
         && !scheduler.hasDeliveredWithin(attempt.nodeId, OVERDUE_TICKS);
   }
 

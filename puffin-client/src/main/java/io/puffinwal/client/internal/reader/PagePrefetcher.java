@@ -1,11 +1,12 @@
 package io.puffinwal.client.internal.reader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.AsyncSemaphore.Requester;
@@ -21,22 +22,25 @@ import org.jspecify.annotations.Nullable;
  * of a page that comes back short becomes a page of its own. Not thread-safe.
  *
  * <p>Invariant: a page is either the next one of a subscriber with demand, and is then delivered on
- * arrival, or is charged to the client's read-ahead budget until it is polled.
+ * arrival, or has a {@link PageCharge} until the application receives it. A callback executor
+ * receives no page on arrival, so a page for it that cannot be charged is read again with a reserve
+ * slot.
  */
 final class PagePrefetcher {
   private static final int MIN_PAGE_COUNT = 4;
 
   /** The sequences [start, end) of one segment. */
-  private static final class Page {
+  private final class Page {
     final Segment segment;
     final long start;
     long end;
     int maxBytes;
-    int readAheadBytes;
+    final PageCharge charge;
     @Nullable Scope operation;
     @Nullable List<LogRecord> records;
 
     Page(Segment segment, long start, long end) {
+      charge = new PageCharge(service);
       this.segment = segment;
       this.start = start;
       this.end = end;
@@ -61,6 +65,9 @@ final class PagePrefetcher {
 
   private int pageBytes;
 
+  /** Whether a page was dropped for lack of budget, so that later ones are charged in advance. */
+  private boolean hasDroppedPage;
+
   /**
    * A node bounds the disk requests of one read, so it returns fewer records if they are scattered.
    */
@@ -74,9 +81,7 @@ final class PagePrefetcher {
     int readAheadBytes = service.getCluster().getSettings().readAheadBytes();
     // A larger page would come back short, and its parts would be read one after the other.
     maxPageBytes = Math.max(1, Math.min(Limits.MAX_READ_BYTES, readAheadBytes / MIN_PAGE_COUNT));
-    maxPageCount =
-        Math.max(
-            MIN_PAGE_COUNT, Math.min(Read.WINDOW_BYTES, readAheadBytes) / Limits.MAX_READ_BYTES);
+    maxPageCount = Math.max(MIN_PAGE_COUNT, readAheadBytes / Limits.MAX_READ_BYTES);
   }
 
   /** Gives the stream its own share of the {@link PageScheduler}. */
@@ -115,7 +120,7 @@ final class PagePrefetcher {
         continue;
       }
       if (page.start == start && hasDemand) {
-        createFetcher(page).startRead();
+        readDemandedPage(page);
       } else if (startedCount >= maxPageCount || !tryReadAhead(page)) {
         return;
       }
@@ -127,17 +132,17 @@ final class PagePrefetcher {
     }
   }
 
-  /** Removes and returns the next page, or returns null if it has not arrived. */
-  @Nullable List<LogRecord> pollPage() {
-    if (pages.isEmpty() || pages.get(0).records == null) {
-      return null;
+  /** Moves the next page to the stream. Returns false if it has not arrived. */
+  boolean tryMovePage() {
+    List<LogRecord> records = pages.isEmpty() ? null : pages.get(0).records;
+    if (records == null) {
+      return false;
     }
     Page page = pages.remove(0);
-    releaseReadAhead(page);
-    List<LogRecord> records = page.records;
     // A page that was promoted while it waited would keep them alive in the next young collection.
     page.records = null;
-    return records;
+    stream.addRecords(records, page.charge);
+    return true;
   }
 
   /** Drops all pages. */
@@ -149,7 +154,7 @@ final class PagePrefetcher {
     List<Page> dropped = List.copyOf(pages.subList(firstIndex, pages.size()));
     pages.subList(firstIndex, pages.size()).clear();
     for (Page page : dropped) {
-      releaseReadAhead(page);
+      page.charge.release();
       if (page.operation != null) {
         page.operation.end();
       }
@@ -161,23 +166,40 @@ final class PagePrefetcher {
     return Math.max(1, Math.min(nodeRecordLimit, pageBytes / recordBytes) * 7 / 8);
   }
 
+  private int estimatePageBytes() {
+    return (int) Math.max(pageBytes, recordBytes);
+  }
+
+  private void readDemandedPage(Page page) {
+    if (!hasDroppedPage || page.charge.tryCharge(estimatePageBytes())) {
+      createFetcher(page).startRead();
+      return;
+    }
+    Scope slot = new Scope(cause -> {});
+    page.operation = slot;
+    page.charge.setSlot(slot);
+    service
+        .getReserveSlots()
+        .submit(
+            slot,
+            () -> {
+              PageFetcher fetcher = createFetcher(page);
+              // A page that waits for the end of a fault delays no other stream.
+              requireNonNull(page.operation).setBlockListener(page.charge::release);
+              fetcher.startRead();
+            });
+  }
+
   private boolean tryReadAhead(Page page) {
-    int sizeBytes = (int) Math.max(pageBytes, recordBytes);
-    if (!service.getReadAheadBytes().tryAcquire(sizeBytes)) {
+    if (!page.charge.tryCharge(estimatePageBytes())) {
       return false;
     }
-    page.readAheadBytes = sizeBytes;
     if (createFetcher(page).tryStartRead()) {
       return true;
     }
     page.operation = null;
-    releaseReadAhead(page);
+    page.charge.release();
     return false;
-  }
-
-  private void releaseReadAhead(Page page) {
-    service.getReadAheadBytes().release(page.readAheadBytes);
-    page.readAheadBytes = 0;
   }
 
   private PageFetcher createFetcher(Page page) {
@@ -190,10 +212,22 @@ final class PagePrefetcher {
             new PageRequest(
                 name, page.segment, page.start, page.end, pageBytes, recordBytes, group),
             requester != null ? requester : service.getScheduler().getArrivalRequester(),
-            records -> handleRecords(page, records),
+            batch -> handleBatch(page, batch),
             () -> handleDiscardedPage(page));
     fetcher.setAbsenceListener(stream::handleAbsentPage);
     return fetcher;
+  }
+
+  private void handleBatch(Page page, RecordBatch batch) {
+    markAdmitted();
+    if (stream.isDeferred() && !page.charge.tryCharge(batch.getSizeBytes())) {
+      hasDroppedPage = true;
+      recordBytes = batch.getSizeBytes() / batch.count();
+      page.operation = null;
+      stream.advance();
+    } else {
+      handleRecords(page, service.convertRecords(name, page.segment, batch));
+    }
   }
 
   private void handleRecords(Page page, List<LogRecord> records) {
@@ -201,7 +235,6 @@ final class PagePrefetcher {
     for (LogRecord record : records) {
       byteCount += RecordBatch.RECORD_HEADER_BYTES + record.payload().length;
     }
-    markAdmitted();
     recordBytes = byteCount / records.size();
     page.records = records;
     long receivedEnd = page.start + records.size();

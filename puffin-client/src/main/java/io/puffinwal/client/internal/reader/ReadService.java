@@ -13,10 +13,13 @@ import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
+import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.client.internal.quorum.SubscriptionTable;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
@@ -45,7 +48,11 @@ public final class ReadService {
   /** One scheduling group gets half of a semaphore, so 256 queries run at once. */
   private static final int QUERY_PERMIT_COUNT = 512;
 
+  /** Half of these slots hold a page at once. */
+  private static final int RESERVE_SLOT_COUNT = 8;
+
   private final ClusterView cluster;
+  private final OperationQueue reserveSlots;
   private final AsyncSemaphore queryPermits;
   private final OperationQueue callQueries;
   private final OperationQueue streamQueries;
@@ -63,6 +70,9 @@ public final class ReadService {
     callQueries = new OperationQueue(cluster.getLoop(), queryPermits);
     streamQueries = new OperationQueue(cluster.getLoop(), queryPermits);
     scheduler = new PageScheduler(cluster);
+    reserveSlots =
+        new OperationQueue(
+            cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), RESERVE_SLOT_COUNT));
 
     cluster.addWatcher(subscriptions);
   }
@@ -128,20 +138,51 @@ public final class ReadService {
         });
   }
 
-  /** Finds the logs under {@code prefix} that are not deleted. */
+  /** Finds the logs under {@code prefix} whose committed entry is not a deletion. */
   public void listLogNames(Scope scope, String prefix, Consumer<SortedSet<LogName>> onNames) {
     SortedSet<LogName> names = new TreeSet<>();
+    Set<LogName> unprovenNames = new LinkedHashSet<>();
     listMetadataLogs(
         scope,
         prefix,
         /* requiresAllLogs= */ false,
         (name, state) -> {
+          if (state.position().isAfter(state.commit())) {
+            unprovenNames.add(name);
+            return;
+          }
           MetadataEntry entry = EntryDecoder.decodeOrFail(state.getEntryBatch(), cluster, scope);
           if (entry != null && !entry.isDeleted()) {
             names.add(name);
           }
         },
-        () -> onNames.accept(names));
+        () -> addExistingLogs(scope, unprovenNames, names, () -> onNames.accept(names)));
+  }
+
+  /** Moves each of {@code unprovenNames} to {@code names}, unless its query finds no log. */
+  private void addExistingLogs(
+      Scope scope, Set<LogName> unprovenNames, Set<LogName> names, Runnable onEnd) {
+    if (unprovenNames.isEmpty()) {
+      onEnd.run();
+      return;
+    }
+    var queue = new OperationQueue(cluster.getLoop(), queryPermits);
+    for (LogName name : List.copyOf(unprovenNames)) {
+      submitQuery(
+          queue,
+          scope,
+          name,
+          LogQuery.Goal.ENTRY,
+          view -> {
+            if (!view.isDeleted()) {
+              names.add(name);
+            }
+            unprovenNames.remove(name);
+            if (unprovenNames.isEmpty()) {
+              onEnd.run();
+            }
+          });
+    }
   }
 
   /**
@@ -234,6 +275,24 @@ public final class ReadService {
     submitQuery(streamQueries, scope, name, goal, onView);
   }
 
+  /**
+   * Reports whether {@code epoch} is the greatest promise in a quorum of the metadata log. No later
+   * owner has then truncated the log before this call.
+   */
+  void checkLatestEpoch(Scope scope, LogName name, long epoch, Consumer<Boolean> onResult) {
+    Runnable query =
+        () -> {
+          ClusterState state = cluster.getState();
+          new StatusCall(
+                  cluster,
+                  scope,
+                  new GetStatus(state.getMetadataLogId(name), state.tombstoneGeneration()),
+                  votes -> onResult.accept(StatusCall.getMaxPromise(votes) == epoch))
+              .start();
+        };
+    cluster.runWhenReady(scope, () -> streamQueries.submit(scope, query));
+  }
+
   private void submitQuery(
       OperationQueue queue,
       Scope scope,
@@ -260,6 +319,14 @@ public final class ReadService {
     return scheduler;
   }
 
+  /**
+   * Admits pages for the callback executor while the read-ahead budget is exhausted, which stalled
+   * subscribers can make permanent.
+   */
+  OperationQueue getReserveSlots() {
+    return reserveSlots;
+  }
+
   Semaphore getReadAheadBytes() {
     return shared.readAheadBytes();
   }
@@ -274,16 +341,9 @@ public final class ReadService {
       Scope scope,
       PageRequest request,
       Requester requester,
-      Consumer<List<LogRecord>> onRecords,
+      Consumer<RecordBatch> onRecords,
       Runnable onDiscarded) {
-    return new PageFetcher(
-        cluster,
-        scheduler,
-        scope,
-        request,
-        requester,
-        batch -> onRecords.accept(convertRecords(request.name(), request.segment(), batch)),
-        onDiscarded);
+    return new PageFetcher(cluster, scheduler, scope, request, requester, onRecords, onDiscarded);
   }
 
   List<LogRecord> convertRecords(LogName name, Segment segment, RecordBatch batch) {
@@ -341,7 +401,7 @@ public final class ReadService {
                       page,
                       request,
                       scheduler.getInFlightBytes().createRequester(),
-                      onRecords,
+                      batch -> onRecords.accept(convertRecords(name, segment, batch)),
                       retry)
                   .startRead();
             }

@@ -70,7 +70,7 @@ public final class ReaderHandle implements LogReader {
 
   /**
    * Like {@link #replayRecords}. A subscription skips its first query if {@code knownView} then
-   * returns a view that covers the range.
+   * returns a view that covers the range, and whose epoch is still the latest.
    */
   public Flow.Publisher<List<LogRecord>> replayKnownRecords(
       long start, long end, Supplier<@Nullable LogView> knownView) {

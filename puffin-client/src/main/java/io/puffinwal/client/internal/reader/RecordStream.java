@@ -8,6 +8,7 @@ import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.CallDispatcher;
+import io.puffinwal.client.internal.cluster.DeferredSubscriber;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.metadatalog.Archive;
@@ -19,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +32,14 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   /** A blocked replay keeps its permit this long, which paces the start of thousands of them. */
   private static final long BLOCKED_PERMIT_NANOS = 1_000_000;
 
+  private record ReadyPage(List<LogRecord> records, PageCharge charge) {}
+
   private final CallDispatcher dispatcher;
   private final ReadService service;
   private final LogName name;
   private final Flow.Subscriber<? super List<LogRecord>> subscriber;
   private final Scope scope = new Scope(this::signalEnd);
-  private final ArrayDeque<List<LogRecord>> readyPages = new ArrayDeque<>();
+  private final ArrayDeque<ReadyPage> readyPages = new ArrayDeque<>();
   private final PagePrefetcher prefetcher;
   private final @Nullable TailFollower follower;
   private final @Nullable RetainedSubscriber retainedSubscriber;
@@ -109,7 +113,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     signalEnd(cause);
   }
 
-  /** {@code knownView} replaces the first query, unless it is null. */
+  /** {@code knownView} replaces the first query, unless it is null or of a fenced epoch. */
   void start(@Nullable LogView knownView) {
     service.addStream(this);
     scope.addEndListener(this::releaseResources);
@@ -119,15 +123,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     } else if (scope.isEnded()) {
       return;
     } else if (knownView != null) {
-      Scope connect = startQueryOperation();
-      service
-          .getCluster()
-          .runWhenReady(
-              connect,
-              () -> {
-                connect.end();
-                handleQueryResult(knownView);
-              });
+      confirmView(knownView);
     } else {
       RequestScope admission = new RequestScope();
       scope.addEndListener(admission::close);
@@ -136,6 +132,25 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
           .getArrivalRequester()
           .acquirePermit(
               SchedulingGroup.BULK, PageScheduler.QUERY_WEIGHT, admission, this::startFirstQuery);
+    }
+  }
+
+  private void confirmView(LogView knownView) {
+    Scope query = startQueryOperation();
+    Consumer<Boolean> onResult =
+        isCurrent -> {
+          query.end();
+          if (isCurrent) {
+            handleQueryResult(knownView);
+          } else {
+            refreshView();
+          }
+        };
+    if (nextSequence == endSequence) {
+      // No truncation affects an empty range.
+      service.getCluster().runWhenReady(query, () -> onResult.accept(true));
+    } else {
+      service.checkLatestEpoch(query, name, knownView.entry().epoch(), onResult);
     }
   }
 
@@ -255,22 +270,29 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     advance();
   }
 
-  /** Returns false if the follower must drop a push and stop further ones. */
-  boolean tryAdmitPush() {
+  /** Returns true if delivered pages wait in the queue of a callback executor. */
+  boolean isDeferred() {
+    return subscriber instanceof DeferredSubscriber;
+  }
+
+  /** Returns null if the follower must drop a push of {@code sizeBytes} and stop further ones. */
+  @Nullable PageCharge tryAdmitPush(int sizeBytes) {
     if (retainedSubscriber != null) {
       if (!retainedSubscriber.hasSpace()) {
-        return false;
+        return null;
       }
       demand.incrementAndGet();
     }
-    return true;
+    PageCharge charge = new PageCharge(service);
+    boolean isDeliveredAtOnce = !isDeferred() && demand.get() > readyPages.size();
+    return isDeliveredAtOnce || charge.tryCharge(sizeBytes) ? charge : null;
   }
 
   /** Appends the records at {@link #getNextSequence}. The caller then calls {@link #advance}. */
-  void addRecords(List<LogRecord> records) {
+  void addRecords(List<LogRecord> records, PageCharge charge) {
     isStalled = false;
     nextSequence += records.size();
-    readyPages.add(records);
+    readyPages.add(new ReadyPage(records, charge));
   }
 
   /** Delivers what the subscriber has asked for, then fetches further records. */
@@ -317,16 +339,21 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
 
   private void deliverPages() {
     while (!scope.isEnded() && !isCancelled && demand.get() > 0) {
-      if (readyPages.isEmpty()) {
-        List<LogRecord> page = prefetcher.pollPage();
-        if (page == null) {
-          return;
-        }
-        addRecords(page);
+      if (readyPages.isEmpty() && !prefetcher.tryMovePage()) {
+        return;
       }
       demand.decrementAndGet();
-      List<LogRecord> page = readyPages.removeFirst();
-      callSubscriber(() -> subscriber.onNext(page));
+      ReadyPage page = readyPages.removeFirst();
+      callSubscriber(() -> deliverPage(page.records, page.charge));
+    }
+  }
+
+  private void deliverPage(List<LogRecord> records, PageCharge charge) {
+    if (subscriber instanceof DeferredSubscriber<? super List<LogRecord>> deferred) {
+      deferred.queuePage(records, () -> dispatcher.executeStreamTask(charge::release));
+    } else {
+      charge.release();
+      subscriber.onNext(records);
     }
   }
 
@@ -359,6 +386,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
 
   private void releaseResources() {
     service.removeStream(this);
+    readyPages.forEach(page -> page.charge.release());
     readyPages.clear();
     prefetcher.reset();
     if (runningQuery != null) {

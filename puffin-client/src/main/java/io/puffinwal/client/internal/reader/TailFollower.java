@@ -293,14 +293,15 @@ final class TailFollower {
 
     @Override
     public void handlePush(RecordBatch records) {
-      if (!stream.tryAdmitPush()) {
+      PageCharge charge = stream.tryAdmitPush(records.getSizeBytes());
+      if (charge == null) {
         cancelSegmentSubscription();
         stream.setView(
             stream.getView().withEnd(segment.startSequence() + records.getEndIndex(), false));
         return;
       }
       usedCreditBytes += records.getSizeBytes();
-      stream.addRecords(service.convertRecords(name, segment, records));
+      stream.addRecords(service.convertRecords(name, segment, records), charge);
       stream.advance();
       renewTombstoneGeneration();
     }
