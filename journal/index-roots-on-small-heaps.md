@@ -19,6 +19,9 @@ Its budget, and the writes between two checkpoints, scale with the heap.
 That was enough at half of the replica limit. At the limit, 105 to 113 MB of a heap of 134 MB were live, and two nodes still exited: the limit left nothing for the heap's fixed part.
 Below a heap of 384 MiB, replicas now get three fifths of what exceeds 64 MiB. Nodes of 512 MiB then survived 450 records in each of 26,000 logs, which is their limit.
 
+**Not settled.** With 1 GiB and 78,000 logs, which is 99% of that limit, one of three nodes exited after 29.7 million appends on an overloaded machine. A second run ended at 24 million without a full collection.
+In a third, 167 MB of 268 MB were live, and 191 MB after a pause of 6 s, when the node held a copy of every replica's state for its joins. That may be the cause, but the exit was not reproduced.
+
 Counting roots in the replica limit was rejected: roots grow after their logs are admitted, so it would have had to refuse appends.
 
 A directory that 0.3.0 left with more writes after its checkpoint than the heap can replay still needs one start with a larger heap. A replay cannot fold, because it must not write.
