@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,6 +22,9 @@ final class AuditWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditWriter.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** A write that blocks for longer counts as failing. */
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
+
   /** Keeps the event loop from waking this thread for each entry of a burst. */
   private static final Duration IDLE_DELAY = Duration.ofMillis(10);
 
@@ -30,6 +34,7 @@ final class AuditWriter {
   private final Thread thread;
   private volatile boolean isFailing;
   private volatile boolean isStopping;
+  private volatile OptionalLong writeStartNanos = OptionalLong.empty();
 
   AuditWriter(RotatingFile file) {
     this.file = file;
@@ -49,7 +54,9 @@ final class AuditWriter {
   }
 
   boolean isFailing() {
-    return isFailing;
+    return isFailing
+        || writeStartNanos.stream()
+            .anyMatch(start -> System.nanoTime() - start > WRITE_TIMEOUT.toNanos());
   }
 
   /** Writes the queued lines. A failing or blocked destination only delays the return. */
@@ -76,7 +83,9 @@ final class AuditWriter {
           var entry = new AuditEntry("entries_lost", null, "", "ok", Map.of("count", newCount));
           lines.append(AuditFormat.formatLine(entry, Instant.now()));
         }
+        writeStartNanos = OptionalLong.of(System.nanoTime());
         writeLines(lines.toString());
+        writeStartNanos = OptionalLong.empty();
         if (queue.isEmpty() && !isStopping) {
           Thread.sleep(IDLE_DELAY);
         }

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.logging.ErrorManager;
 import java.util.logging.FileHandler;
 import java.util.logging.Formatter;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The files {@code NAME.0.jsonl}, the newest, to {@code NAME.7.jsonl}. Unlike the {@link
  * FileHandler} that rotates them, it throws if a write fails. Not thread-safe.
  */
-final class RotatingFile implements AutoCloseable {
+class RotatingFile implements AutoCloseable {
   /** A file has room for one write of about this size beyond the point at which it rotates. */
   static final int BATCH_BYTES = 8 << 10;
 
@@ -29,6 +31,9 @@ final class RotatingFile implements AutoCloseable {
   private @Nullable FileHandler handler;
   private @Nullable Exception failure;
 
+  /** Identifies the file that {@link #handler} has open, whatever its path is now. */
+  private @Nullable Object fileKey;
+
   RotatingFile(Path directory, String name, long capacityBytes) {
     this.directory = directory;
     this.name = name;
@@ -38,10 +43,11 @@ final class RotatingFile implements AutoCloseable {
   /** Writes {@code lines} durably. A retry after a failure may repeat some. */
   void appendLines(String lines) throws IOException {
     Path newestFile = directory.resolve(name + ".0.jsonl");
-    if (handler == null || failure != null || !Files.exists(newestFile)) {
+    if (handler == null || failure != null || !isOpenFile(newestFile)) {
       close();
       Files.createDirectories(directory);
       removePartialLine(newestFile);
+      fileKey = readFileKey(newestFile);
       handler = openHandler();
       failure = null;
     }
@@ -53,6 +59,25 @@ final class RotatingFile implements AutoCloseable {
     if (failure != null) {
       throw new IOException(newestFile + ": " + failure.getMessage(), failure);
     }
+    if (!isOpenFile(newestFile)) {
+      close();
+      // Unless the handler has rotated it, another process may have read it before this write.
+      if (!isOpenFile(directory.resolve(name + ".1.jsonl"))) {
+        throw new IOException(newestFile + " was replaced during a write");
+      }
+    }
+  }
+
+  private boolean isOpenFile(Path path) throws IOException {
+    try {
+      return readFileKey(path).equals(fileKey);
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
+  private static Object readFileKey(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -136,6 +137,40 @@ class AuditLogTest {
     }
 
     assertThat(readEvents()).containsExactly("node_stop");
+  }
+
+  @Test
+  void writesToTheFileThatReplacesItsOwn() throws IOException {
+    try (var file = new RotatingFile(directory, "a1-changes", LARGE_CAPACITY_BYTES)) {
+      file.appendLines("first\n");
+      Files.delete(getChangesFile());
+      Files.createFile(getChangesFile());
+      file.appendLines("second\n");
+    }
+
+    assertThat(getChangesFile()).hasContent("second");
+  }
+
+  @Test
+  void failsWhileAWriteBlocks() throws Exception {
+    Semaphore writePermits = new Semaphore(0);
+    AuditWriter writer =
+        new AuditWriter(
+            new RotatingFile(directory, "a1-changes", LARGE_CAPACITY_BYTES) {
+              @Override
+              void appendLines(String lines) throws IOException {
+                writePermits.acquireUninterruptibly();
+                super.appendLines(lines);
+              }
+            });
+    writer.queueLine(() -> "{}\n");
+    waitUntil(writer::isFailing);
+
+    writePermits.release(2);
+    waitUntil(() -> !writer.isFailing());
+    writer.stopWriting();
+
+    assertThat(getChangesFile()).hasContent("{}");
   }
 
   private AuditLog openLog(long capacityBytes) {
