@@ -1,4 +1,5 @@
 # A storage node. docs/configuration.md describes every key.
+requireEndMarker: true  # Keep this key first, and the line "..." last.
 nodeId: a1
 zone: a
 listenAddress: 0.0.0.0:7400
@@ -34,6 +35,10 @@ access:
   - principal: auditor
     right: read
     logPrefix: ledger/
+  - principal: prometheus  # Any rule admits it to /metrics.
+    right: read
+    logPrefix: no-logs/
   - principal: operator
     right: admin
     logPrefix: ""
+...

@@ -27,6 +27,7 @@ public final class NodeConfigLoader {
   /** Every key of the file, as documented in docs/configuration.md. */
   static final List<String> KEYS =
       List.of(
+          "requireEndMarker",
           "nodeId",
           "listenAddress",
           "advertisedAddress",
@@ -94,7 +95,15 @@ public final class NodeConfigLoader {
     return root;
   }
 
+  static boolean isEndMarkerRequired(ConfigSection root) {
+    return root.findValue("requireEndMarker", NodeConfigLoader::parseBoolean).orElse(false);
+  }
+
   private NodeConfig readConfig(ConfigSource source) {
+    if (isEndMarkerRequired(root) && !root.hasEndMarker()) {
+      throw root.createError(
+          "requireEndMarker", "the file does not end with the line '...', so it is incomplete");
+    }
     String nodeId = root.getValue("nodeId", ConfigSection::requireNotBlank);
     TlsSettings tls = readTls();
     String listenAddress = readAddress("listenAddress", DEFAULT_LISTEN_ADDRESS);

@@ -63,7 +63,27 @@ public final class TruncationGuard {
   public static TruncationGuard open(NodeConfig config) {
     TruncationGuard guard = new TruncationGuard(config.dataDirectory());
     guard.acceptConfig(config);
+    checkSecret(config);
     return guard;
+  }
+
+  /** The beginning of a secret, once it is in the ACL, locks out every node that has all of it. */
+  private static void checkSecret(NodeConfig config) {
+    Path file = config.zooKeeper().secretFile();
+    ConfigSection root = NodeConfigLoader.parseRoot(config.source());
+    if (file == null || !NodeConfigLoader.isEndMarkerRequired(root)) {
+      return;
+    }
+    try {
+      if (!new String(InputFiles.readBytes(file), UTF_8).endsWith("\n")) {
+        throw root.createError(
+            "zookeeper.secretFile",
+            file
+                + " lacks the final line break that requireEndMarker requires, so it may be incomplete");
+      }
+    } catch (IOException e) {
+      throw root.createError("zookeeper.secretFile", "cannot read %s: %s".formatted(file, e));
+    }
   }
 
   /** Throws ConfigException if a limit of {@code config} may have been cut off or shortened. */

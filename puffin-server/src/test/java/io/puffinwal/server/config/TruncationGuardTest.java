@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TruncationGuardTest {
   private static final String REQUIRED =
@@ -89,6 +90,35 @@ class TruncationGuardTest {
               config ->
                   assertThat(expected).containsAllEntriesOf(config.limits().maxBytesByPrefix()));
     }
+  }
+
+  @Test
+  void refusesEveryTruncationOfTheShippedSampleAtFirstStart() throws IOException {
+    String text = Files.readString(Path.of(System.getProperty("puffin.home"), "conf/node.yaml"));
+    String localText = text.replace("/var/lib/puffin/data", ".").strip();
+
+    assertThat(listAcceptedTruncations(localText))
+        .extracting(config -> config.source().text())
+        .containsExactly(localText);
+  }
+
+  @Test
+  void requiresTheSecretsLineBreakTogetherWithTheEndMarker() throws IOException {
+    String text = "requireEndMarker: true\n" + REQUIRED + "zookeeper.secretFile: secret\n...\n";
+    Files.writeString(directory.resolve("secret"), "0".repeat(40));
+    assertThatThrownBy(() -> startNode(text)).hasMessageContaining("final line break");
+
+    Files.writeString(directory.resolve("secret"), "0".repeat(64) + "\n");
+    assertThat(isAccepted(text)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without requireEndMarker, a file that is cut between keys equals a complete file",
+      withExceptions = AssertionError.class)
+  void noTruncationDropsALimitAtFirstStart() {
+    assertThat(listAcceptedTruncations(REQUIRED + LIMITS))
+        .allMatch(config -> config.limits().maxBytesByPrefix().size() == 2);
   }
 
   @Test
