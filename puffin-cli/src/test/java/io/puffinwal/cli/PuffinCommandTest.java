@@ -3,6 +3,9 @@ package io.puffinwal.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.server.access.CertificateAuthority;
+import io.puffinwal.storage.StoreSettings;
+import io.puffinwal.storage.disk.FileDisk;
+import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.RandomAccessFile;
@@ -12,6 +15,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +70,7 @@ class PuffinCommandTest {
       delimiter = '|',
       value = {
         "zone: a | 0 | is valid: nodeId=a1",
+        "storage.cacheSize: 900TiB | 2 | Not enough memory",
         "zone: [a] | 2 | node.yaml:7: zone",
         "advertisedAddress: localhost:7400 | 2 | does not name host=localhost",
         "zookeeper.secretFile: absent | 2 | Cannot read ZooKeeper secret file",
@@ -93,6 +98,23 @@ class PuffinCommandTest {
     assertThat(executeCommand("node check --config " + file)).isEqualTo(expectedExitCode);
     assertThat(stdout.toString() + stderr).contains(expectedOutput);
     assertThat(directory.resolve("data")).doesNotExist();
+  }
+
+  @Test
+  void checkRefusesTheDirectoryOfAnotherNodeEvenWhileItIsLocked(@TempDir Path directory)
+      throws IOException {
+    Path dataDirectory = directory.resolve("data");
+    DataDirectory.format(
+        dataDirectory, new UUID(1, 1), "b1", StoreSettings.createDefault(64 << 20));
+    Path file =
+        Files.writeString(
+            directory.resolve("node.yaml"),
+            "nodeId: a1\nstorage: {directory: data, capacity: 64MiB, allowVolatile: true}\nzookeeper.connectString: 127.0.0.1:2181\n");
+
+    try (FileDisk _ = FileDisk.open(dataDirectory, Runnable::run)) {
+      assertThat(executeCommand("node check --config " + file)).isEqualTo(1);
+    }
+    assertThat(stderr.toString()).contains("belongs to node b1");
   }
 
   @Test

@@ -43,6 +43,7 @@ public final class PuffinClientBuilder {
   private int initialIoThreadCount = 1;
   private PlacementPolicy placementPolicy = PlacementPolicy.AFFINITY;
   private @Nullable TlsSettings tls;
+  private String nodePrincipalPrefix = TlsSettings.DEFAULT_NODE_PRINCIPAL_PREFIX;
   private @Nullable Executor callbackExecutor;
 
   PuffinClientBuilder(String endpoints) {
@@ -201,8 +202,24 @@ public final class PuffinClientBuilder {
    */
   public PuffinClientBuilder setTlsFiles(
       Path certificateFile, Path privateKeyFile, Path trustedCertificatesFile) {
-    tls = new TlsSettings(certificateFile, privateKeyFile, trustedCertificatesFile);
+    tls =
+        new TlsSettings(
+            certificateFile, privateKeyFile, trustedCertificatesFile, nodePrincipalPrefix);
     return this;
+  }
+
+  /**
+   * Sets the prefix that the common name of a node's certificate must have, which is the nodes'
+   * {@code tls.nodePrincipalPrefix}. Default: {@code puffin-node-}.
+   */
+  public PuffinClientBuilder setNodePrincipalPrefix(String prefix) {
+    if (prefix.isEmpty()) {
+      throw new IllegalArgumentException("nodePrincipalPrefix must not be empty");
+    }
+    nodePrincipalPrefix = prefix;
+    return tls == null
+        ? this
+        : setTlsFiles(tls.certificateFile(), tls.privateKeyFile(), tls.trustedCertificatesFile());
   }
 
   /**

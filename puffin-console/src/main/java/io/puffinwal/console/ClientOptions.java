@@ -48,10 +48,12 @@ public final class ClientOptions extends OutputOptions {
     getTlsFiles()
         .ifPresent(
             files ->
-                builder.setTlsFiles(
-                    files.certificateFile(),
-                    files.privateKeyFile(),
-                    files.trustedCertificatesFile()));
+                builder
+                    .setNodePrincipalPrefix(files.nodePrincipalPrefix())
+                    .setTlsFiles(
+                        files.certificateFile(),
+                        files.privateKeyFile(),
+                        files.trustedCertificatesFile()));
     return builder;
   }
 

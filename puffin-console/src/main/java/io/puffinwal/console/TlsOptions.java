@@ -30,6 +30,15 @@ public final class TlsOptions {
       description = "PEM certificates of the trusted authorities. Default: $$PUFFIN_TLS_CA.")
   private @Nullable Path authorityFile;
 
+  @Option(
+      names = "--tls-node-prefix",
+      paramLabel = "TEXT",
+      defaultValue =
+          "${env:PUFFIN_TLS_NODE_PREFIX:-" + TlsSettings.DEFAULT_NODE_PRINCIPAL_PREFIX + "}",
+      description =
+          "The nodes' tls.nodePrincipalPrefix. Default: $$PUFFIN_TLS_NODE_PREFIX, else puffin-node-.")
+  private String nodePrincipalPrefix = TlsSettings.DEFAULT_NODE_PRINCIPAL_PREFIX;
+
   /**
    * Returns the files, or empty if no TLS flag was given.
    *
@@ -43,7 +52,8 @@ public final class TlsOptions {
         new TlsSettings(
             requireFile("--tls-certificate", certificateFile),
             requireFile("--tls-key", privateKeyFile),
-            requireFile("--tls-ca", authorityFile)));
+            requireFile("--tls-ca", authorityFile),
+            nodePrincipalPrefix));
   }
 
   /** Returns {@code file}, the value of a TLS flag, if it is given and readable. */

@@ -51,6 +51,12 @@ public interface Connection {
     return this;
   }
 
+  /** Lifts the limits on a client's share of the loop. The caller has verified the peer's right. */
+  default void markAsPeer() {}
+
+  /** While false, a connection that names an append class has the share of a control connection. */
+  default void setAppendAllowed(boolean isAllowed) {}
+
   /** Pauses or resumes reading. Messages that were already read may still be delivered. */
   void setReadEnabled(boolean isEnabled);
 

@@ -3,9 +3,8 @@ package io.puffinwal.cli.node;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.OutputOptions;
 import io.puffinwal.console.ReadOnlyCommand;
-import io.puffinwal.server.config.ConfigFiles;
 import io.puffinwal.server.config.NodeConfig;
-import io.puffinwal.storage.disk.VolatileStorage;
+import io.puffinwal.server.process.StartChecks;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -15,7 +14,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "check",
     description = {
-      "Check a node's configuration, the certificates and secret that it names, and its data mount.",
+      "Check a node's configuration, the certificates and secret that it names, its data directory, and this machine's memory and descriptor limits.",
       "Changes nothing and connects to nothing, so the node may be running or not yet formatted."
     },
     footer = {"%nExample:", "  puffin node check --config /etc/puffin/node.yaml.new"})
@@ -26,10 +25,7 @@ final class CheckCommand implements Callable<Integer>, ReadOnlyCommand {
   @Override
   public Integer call() throws IOException {
     NodeConfig config = configOptions.loadConfig();
-    ConfigFiles.checkFiles(config);
-    if (!config.isVolatileStorageAllowed()) {
-      VolatileStorage.requireDurable(config.dataDirectory());
-    }
+    StartChecks.checkNode(config);
     int ruleCount = config.accessRules().size();
     int limitCount = config.limits().maxBytesByPrefix().size();
     outputOptions.printResult(

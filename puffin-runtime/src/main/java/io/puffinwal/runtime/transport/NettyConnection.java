@@ -57,6 +57,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean isReadEnabled = true;
   private boolean hasYielded;
   private boolean isBetweenNodes;
+  private boolean isAppendAllowed = true;
   private boolean isFlushScheduled;
   private boolean isClosed;
   private boolean isReading;
@@ -98,7 +99,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Connections between nodes have none, because appends may be waiting for a join's reads. */
   boolean hasControlBudget() {
-    return trafficClass == TrafficClass.CONTROL && !isBetweenNodes;
+    return !isBetweenNodes
+        && (trafficClass == TrafficClass.CONTROL || (!isAppendAllowed && trafficClass.isAppend()));
+  }
+
+  @Override
+  public void markAsPeer() {
+    isBetweenNodes = true;
+  }
+
+  @Override
+  public void setAppendAllowed(boolean isAllowed) {
+    isAppendAllowed = isAllowed;
   }
 
   /** Estimates the bytes of an incomplete frame and of {@code frameCount} further ones. */
@@ -380,7 +392,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (isClosed || listener == null || loop.isStopped()) {
       return;
     }
-    isBetweenNodes |= message instanceof IdentifyPeer;
     if (isIncoming && message instanceof Hello hello) {
       setTrafficClass(hello.trafficClass());
     }

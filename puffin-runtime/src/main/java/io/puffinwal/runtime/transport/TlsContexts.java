@@ -1,11 +1,16 @@
 package io.puffinwal.runtime.transport;
 
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -26,6 +31,21 @@ public final class TlsContexts {
     files = new TlsFiles(settings);
     // The first validator runs last, so it receives only material that all others have accepted.
     files.addValidator(material -> snapshot = createSnapshot(material));
+  }
+
+  /**
+   * Closes {@code channel} when the certificate chain of the other end of {@code session} expires.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // Cancelling the timer cannot fail.
+  public static void closeAtPeerExpiry(Channel channel, SSLSession session)
+      throws SSLPeerUnverifiedException {
+    Duration remaining =
+        Duration.between(Instant.now(), CertificateValidity.ofPeer(session).notAfter());
+    Future<?> timer =
+        channel
+            .eventLoop()
+            .schedule(() -> channel.close(), remaining.toMillis() + 1, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(closed -> timer.cancel(false));
   }
 
   /** Returns the principal of the other end of a completed handshake. */

@@ -97,6 +97,7 @@ final class TlsHandshake {
                 SSLSession session = handler.engine().getSession();
                 statistics.recordPeerCertificate(
                     CertificateValidity.ofPeer(session), Instant.now());
+                TlsContexts.closeAtPeerExpiry(channel, session);
                 onAuthenticated.accept(TlsContexts.getPeerPrincipal(session));
               } else {
                 onFailure.accept(ConnectionErrors.describeError(result.cause()));

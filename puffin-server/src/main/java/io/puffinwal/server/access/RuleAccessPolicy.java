@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -16,17 +17,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The policy of a TLS cluster: nodes hold every right, and any other principal only those of its
- * rules. Rules are resolved once per connection, so a check compares only that principal's prefixes
+ * rules. Rules are resolved once per principal, so a check compares only that principal's prefixes
  * and, for a log, allocates nothing. Immutable.
  */
 public final class RuleAccessPolicy implements AccessPolicy {
   private final TlsSettings tls;
   private final List<AccessRule> rules;
+  private final Map<String, RuleIndex> indexByPrincipal = new HashMap<>();
+  private final Map<String, Rights> rightsByPrincipal = new HashMap<>();
   private final String digest;
 
+  /** Takes time linear in the number of {@code rules}, so a running node calls it off its loop. */
   public RuleAccessPolicy(TlsSettings tls, List<AccessRule> rules) {
     this.tls = tls;
     this.rules = List.copyOf(rules);
+    rules.stream()
+        .collect(Collectors.groupingBy(AccessRule::principal))
+        .forEach(
+            (principal, principalRules) -> {
+              indexByPrincipal.put(principal, new RuleIndex(principalRules));
+              rightsByPrincipal.put(principal, createRights(principalRules));
+            });
     digest = computeDigest();
   }
 
@@ -40,10 +51,14 @@ public final class RuleAccessPolicy implements AccessPolicy {
     if (principal != null && tls.isNodePrincipal(principal)) {
       return (right, name) -> true;
     }
-    byte[][] readPrefixes = collectPrefixes(principal, AccessRule.Level.READ);
-    byte[][] writePrefixes = collectPrefixes(principal, AccessRule.Level.WRITE);
-    byte[][] consumePrefixes = collectPrefixes(principal, AccessRule.Level.CONSUME);
-    byte[][] adminPrefixes = collectPrefixes(principal, AccessRule.Level.ADMIN);
+    return rightsByPrincipal.getOrDefault(principal, (right, name) -> false);
+  }
+
+  private static Rights createRights(List<AccessRule> rules) {
+    byte[][] readPrefixes = collectPrefixes(rules, AccessRule.Level.READ);
+    byte[][] writePrefixes = collectPrefixes(rules, AccessRule.Level.WRITE);
+    byte[][] consumePrefixes = collectPrefixes(rules, AccessRule.Level.CONSUME);
+    byte[][] adminPrefixes = collectPrefixes(rules, AccessRule.Level.ADMIN);
     return (MessageType.Right right, @Nullable LogName name) ->
         switch (right) {
           case CONNECT -> readPrefixes.length > 0;
@@ -72,25 +87,18 @@ public final class RuleAccessPolicy implements AccessPolicy {
   @Override
   public boolean retainsRights(AccessPolicy previous, @Nullable String principal) {
     return previous instanceof RuleAccessPolicy policy
-        && policy.rules.stream()
-            .filter(rule -> rule.principal().equals(principal))
-            .allMatch(this::coversRule);
+        && getIndex(principal).includesRules(policy.getIndex(principal));
   }
 
-  private boolean coversRule(AccessRule other) {
-    return rules.stream().anyMatch(rule -> rule.includesRule(other));
+  private RuleIndex getIndex(@Nullable String principal) {
+    return indexByPrincipal.getOrDefault(principal, RuleIndex.EMPTY);
   }
 
   /** Ignores the order of the rules, and each rule that another one includes. */
   private String computeDigest() {
-    Map<String, List<AccessRule>> rulesByPrincipal =
-        rules.stream().collect(Collectors.groupingBy(AccessRule::principal));
     List<String> grants =
         rules.stream()
-            .filter(
-                rule ->
-                    rulesByPrincipal.getOrDefault(rule.principal(), List.of()).stream()
-                        .noneMatch(other -> !other.equals(rule) && other.includesRule(rule)))
+            .filter(rule -> !getIndex(rule.principal()).hasWiderRule(rule))
             .map(rule -> String.join("\0", rule.principal(), rule.right().name(), rule.logPrefix()))
             .distinct()
             .sorted()
@@ -99,9 +107,9 @@ public final class RuleAccessPolicy implements AccessPolicy {
     return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
-  private byte[][] collectPrefixes(@Nullable String principal, AccessRule.Level level) {
+  private static byte[][] collectPrefixes(List<AccessRule> rules, AccessRule.Level level) {
     return rules.stream()
-        .filter(rule -> rule.principal().equals(principal) && rule.right().includesLevel(level))
+        .filter(rule -> rule.right().includesLevel(level))
         .map(rule -> rule.logPrefix().getBytes(StandardCharsets.UTF_8))
         .toArray(byte[][]::new);
   }

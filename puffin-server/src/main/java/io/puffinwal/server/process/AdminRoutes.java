@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers {@code /metrics}, {@code /health/live} and {@code /health/ready}. Each request runs one
@@ -40,6 +41,9 @@ final class AdminRoutes {
     Optional<String> findUnreadyCause();
 
     List<MetricSnapshot> collectMetrics();
+
+    /** Returns true if {@code principal} is a node or has an access rule. Thread-safe. */
+    boolean mayConnect(String principal);
   }
 
   private static final Duration LOOP_TIMEOUT = Duration.ofSeconds(5);
@@ -58,13 +62,22 @@ final class AdminRoutes {
     ProcessMetrics.builder().register(jvmRegistry);
   }
 
-  FullHttpResponse handleRequest(HttpRequest request) throws IOException {
+  /** {@code principal} is null without TLS. */
+  FullHttpResponse handleRequest(HttpRequest request, @Nullable String principal)
+      throws IOException {
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
       return createTextResponse(HttpResponseStatus.METHOD_NOT_ALLOWED, "use GET");
     }
     Optional<FullHttpResponse> response =
         switch (new QueryStringDecoder(request.uri()).rawPath()) {
-          case "/metrics" -> scrapeMetrics();
+          case "/metrics" ->
+              principal == null || node.mayConnect(principal)
+                  ? scrapeMetrics()
+                  : Optional.of(
+                      createTextResponse(
+                          HttpResponseStatus.FORBIDDEN,
+                          "principal=%s has no rights. Add it to the nodes' access rules."
+                              .formatted(principal)));
           case "/health/live" ->
               callOnLoop(() -> createTextResponse(HttpResponseStatus.OK, "live"));
           case "/health/ready" -> callOnLoop(this::checkReadiness);

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.puffinwal.runtime.transport.Addresses;
@@ -39,7 +40,7 @@ final class AdminServer implements AutoCloseable {
     this.group = group;
   }
 
-  /** Listens on {@code address}; with {@code tls}, any trusted certificate is admitted. */
+  /** Listens on {@code address}; with {@code tls}, a client needs a trusted certificate. */
   static AdminServer start(String address, @Nullable TlsContexts tls, AdminRoutes routes)
       throws IOException {
     InetSocketAddress socketAddress = Addresses.resolve(address);
@@ -76,9 +77,24 @@ final class AdminServer implements AutoCloseable {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
+  /** Returns null without TLS. */
+  private static @Nullable String findPrincipal(Channel channel) throws IOException {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
+    return handler == null ? null : TlsContexts.getPeerPrincipal(handler.engine().getSession());
+  }
+
   private static void addHandlers(Channel channel, @Nullable TlsContexts tls, AdminRoutes routes) {
     if (tls != null) {
-      channel.pipeline().addLast(tls.getServerContext().newHandler(channel.alloc()));
+      SslHandler handler = tls.getServerContext().newHandler(channel.alloc());
+      handler
+          .handshakeFuture()
+          .addListener(
+              result -> {
+                if (result.isSuccess()) {
+                  TlsContexts.closeAtPeerExpiry(channel, handler.engine().getSession());
+                }
+              });
+      channel.pipeline().addLast(handler);
     }
     channel
         .pipeline()
@@ -95,7 +111,7 @@ final class AdminServer implements AutoCloseable {
                 if (request.decoderResult().isFailure() || !channel.isWritable()) {
                   context.close();
                 } else {
-                  context.writeAndFlush(routes.handleRequest(request));
+                  context.writeAndFlush(routes.handleRequest(request, findPrincipal(channel)));
                 }
               }
 

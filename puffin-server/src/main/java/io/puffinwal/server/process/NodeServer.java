@@ -3,7 +3,7 @@ package io.puffinwal.server.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import io.puffinwal.protocol.cluster.Release;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsContexts;
 import io.puffinwal.runtime.transport.TlsSettings;
@@ -20,7 +20,6 @@ import io.puffinwal.server.lifecycle.StartHistory;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.NodeSupersededException;
-import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
 import io.puffinwal.server.metrics.NodeCollector;
 import io.puffinwal.server.metrics.RequestMetrics;
@@ -29,7 +28,6 @@ import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
 import io.puffinwal.server.warmup.WarmUpWorkload;
-import io.puffinwal.storage.disk.VolatileStorage;
 import io.puffinwal.storage.engine.DataDirectory;
 import io.puffinwal.storage.engine.JournalStore;
 import java.io.IOException;
@@ -69,11 +67,13 @@ public final class NodeServer implements AutoCloseable {
   /** Confined to the loop; null until the store is open. */
   private @Nullable Components components;
 
+  private volatile AccessPolicy accessPolicy;
   private boolean isClosed;
 
   private NodeServer(NodeConfig config) {
     this.config = config;
     truncationGuard = TruncationGuard.open(config);
+    accessPolicy = createAccessPolicy(config.accessRules());
     runtime = NettyRuntime.start("puffin-node", config.tls(), this::handleFatalError);
   }
 
@@ -149,12 +149,7 @@ public final class NodeServer implements AutoCloseable {
             config.adminAddress(),
             config.isAdminTlsEnabled() ? tls : null,
             new AdminRoutes(runtime, new AdminView())));
-    ProcessBudget budget =
-        ProcessBudget.divideResources(
-            ProcessResources.readLimits(),
-            config.store(),
-            DataDirectory.countMaxFiles(config.dataDirectory(), config.store()),
-            config.cacheBytes());
+    ProcessBudget budget = StartChecks.computeBudget(config);
     CompletableFuture<Void> warmUp =
         CompletableFuture.runAsync(() -> runWarmUp(workload), Thread::startVirtualThread);
     // The session is established while the journal is recovered.
@@ -174,7 +169,7 @@ public final class NodeServer implements AutoCloseable {
                 metadataStore,
                 keptCopies,
                 startHistory,
-                createAccessPolicy(config.accessRules()),
+                accessPolicy,
                 config.node(),
                 metrics,
                 runtime::reportFatalError),
@@ -183,8 +178,7 @@ public final class NodeServer implements AutoCloseable {
     // Binding first keeps a process that cannot serve from superseding one that does.
     runtime.listen(config.listenAddress(), budget.maxSocketCount(), node::acceptConnection);
     ConfigReloader reloader =
-        new ConfigReloader(
-            config, truncationGuard, reloaded -> runtime.execute(() -> applyRules(node, reloaded)));
+        new ConfigReloader(config, truncationGuard, reloaded -> applyRules(node, reloaded));
     runtime.execute(
         () -> {
           components =
@@ -253,31 +247,23 @@ public final class NodeServer implements AutoCloseable {
     return tls == null ? AccessPolicy.ALLOW_ALL : new RuleAccessPolicy(tls, rules);
   }
 
+  /** Runs on the polling thread, so that building the policy does not delay the loop. */
   private void applyRules(StorageNode node, ConfigReloader.Rules reloaded) {
-    node.setAccessPolicy(createAccessPolicy(reloaded.accessRules()));
-    node.setRetentionLimits(reloaded.limits());
+    AccessPolicy policy = createAccessPolicy(reloaded.accessRules());
+    accessPolicy = policy;
+    runtime.execute(
+        () -> {
+          node.setAccessPolicy(policy);
+          node.setRetentionLimits(reloaded.limits());
+        });
   }
 
   private JournalStore openStore(ProcessBudget budget) throws IOException {
-    if (!config.isVolatileStorageAllowed()) {
-      VolatileStorage.requireDurable(config.dataDirectory());
-    }
+    StartChecks.checkDirectory(config);
     if (!DataDirectory.isFormatted(config.dataDirectory())) {
       throw new IOException(
           "Data directory %s is not formatted. Check that its disk is mounted; for a new or replaced disk, run `puffin node format`."
               .formatted(config.dataDirectory()));
-    }
-    // A replay would take the journal entries of a higher level for damage.
-    StoredClusterState copy =
-        StoredClusterState.decodeCopy(DataDirectory.readNodeMetadata(config.dataDirectory()));
-    if (copy != null && copy.state().featureLevel() > Release.CURRENT.maxFeatureLevel()) {
-      throw new IOException(
-          "Data directory %s is at feature level %d, but version %s supports levels up to %d. Install a later version."
-              .formatted(
-                  config.dataDirectory(),
-                  copy.state().featureLevel(),
-                  Release.CURRENT.version(),
-                  Release.CURRENT.maxFeatureLevel()));
     }
     JournalStore store =
         DataDirectory.open(
@@ -285,11 +271,6 @@ public final class NodeServer implements AutoCloseable {
             runtime,
             config.store().withCacheBytes(budget.cacheBytes()).withHeapBytes(budget.heapBytes()));
     resources.push(store);
-    if (!store.getNodeId().equals(config.nodeId())) {
-      throw new IOException(
-          "Data directory %s belongs to node %s, but nodeId is %s. Correct nodeId or storage.directory."
-              .formatted(config.dataDirectory(), store.getNodeId(), config.nodeId()));
-    }
     return store;
   }
 
@@ -333,6 +314,11 @@ public final class NodeServer implements AutoCloseable {
           gauges == null
               ? "waiting for ZooKeeper"
               : "warming up or joining partitions: count=" + gauges.repair().joiningCount());
+    }
+
+    @Override
+    public boolean mayConnect(String principal) {
+      return accessPolicy.getRights(principal).isAllowed(MessageType.Right.CONNECT, null);
     }
 
     @Override

@@ -106,8 +106,8 @@ public final class Dispatcher {
     onFailure.accept(code);
   }
 
-  private void refuse(Session session, long requestId, Failure.Code code, String description) {
-    countFailure(code);
+  private static void refuse(
+      Session session, long requestId, Failure.Code code, String description) {
     session.respond(requestId, new Failure(code, description));
   }
 }

@@ -70,6 +70,7 @@ final class SessionAccount {
 
   void markAsPeer() {
     isPeer = true;
+    connection.markAsPeer();
   }
 
   boolean isWritable() {

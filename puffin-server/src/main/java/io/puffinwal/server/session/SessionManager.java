@@ -116,9 +116,11 @@ public final class SessionManager {
   public void setAccessPolicy(AccessPolicy newPolicy) {
     AccessPolicy previous = accessPolicy;
     accessPolicy = newPolicy;
+    Map<@Nullable String, Boolean> isRetainedByPrincipal = new HashMap<>();
     for (ServerSession session : List.copyOf(sessions)) {
-      session.rights = newPolicy.getRights(session.getPrincipal());
-      if (!newPolicy.retainsRights(previous, session.getPrincipal())) {
+      session.loadRights();
+      if (!isRetainedByPrincipal.computeIfAbsent(
+          session.getPrincipal(), principal -> newPolicy.retainsRights(previous, principal))) {
         String cause =
             "the access rules have revoked a right of principal=" + session.getPrincipal();
         session.disconnect(cause);
@@ -277,8 +279,13 @@ public final class SessionManager {
       }
     }
 
-    private void handleHello(long requestId, Message message) {
+    private void loadRights() {
       rights = accessPolicy.getRights(connection.getPrincipal());
+      connection.setAppendAllowed(rights.isAllowed(MessageType.Right.WRITE_ANY, null));
+    }
+
+    private void handleHello(long requestId, Message message) {
+      loadRights();
       UUID clusterId = cluster.getState().clusterId();
       int featureLevel = cluster.getState().featureLevel();
       if (message.getType() == MessageType.GET_NODE_METADATA
@@ -356,7 +363,6 @@ public final class SessionManager {
           LOGGER.warn(
               "Refusing requests of client={}: {}", account.getClientName(), refusal.description());
         }
-        dispatcher.countFailure(Failure.Code.UNAVAILABLE);
         respond(requestId, refusal);
         return null;
       }
@@ -412,6 +418,9 @@ public final class SessionManager {
 
     @Override
     public void respond(long requestId, Message response) {
+      if (response instanceof Failure failure) {
+        dispatcher.countFailure(failure.code());
+      }
       audit.recordResponse(requestId, response);
       if (requestId != 0 && !isClosed) {
         account.sendMessage(requestId, response);

@@ -22,6 +22,7 @@ import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +104,38 @@ class MutualTlsTest {
     assertThat(isAdmitted(expiringContext, address)).isFalse();
     assertThat(sendRequestFrom(expiringClient, address)).contains("certificate has expired");
     assertThat(sendRequestFrom(client, expiringAddress)).contains("certificate is not accepted");
+  }
+
+  @Test
+  void closesAConnectionWhenEitherCertificateExpires() throws Exception {
+    String address = startServer(nodeTls);
+    NettyRuntime client = startRuntime(clientTls);
+    assertThat(sendRequestFrom(client, address)).isEqualTo("principal=ledger");
+    Instant notAfter = Instant.now().plusSeconds(10).truncatedTo(ChronoUnit.SECONDS);
+    TlsSettings expiringTls = authority.issueCertificate("puffin-node-a2", HOSTS, notAfter);
+
+    for (CompletableFuture<Instant> closeTime :
+        List.of(
+            connectUntilClose(client, startServer(expiringTls)),
+            connectUntilClose(startRuntime(expiringTls), address))) {
+      assertThat(closeTime.get()).isAfter(notAfter.minusSeconds(1));
+    }
+  }
+
+  private static CompletableFuture<Instant> connectUntilClose(NettyRuntime client, String address) {
+    CompletableFuture<Instant> closeTime = new CompletableFuture<>();
+    ConnectionListener listener =
+        new ConnectionListener() {
+          @Override
+          public void handleMessage(long requestId, Message message) {}
+
+          @Override
+          public void handleClose(String cause) {
+            closeTime.complete(Instant.now());
+          }
+        };
+    client.execute(() -> client.connect(address, TrafficClass.APPEND, listener));
+    return closeTime;
   }
 
   /** The connects start together, so most are reset before the client writes its first byte. */

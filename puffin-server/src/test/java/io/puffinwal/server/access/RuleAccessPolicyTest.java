@@ -12,8 +12,10 @@ import io.puffinwal.protocol.message.MessageType.Right;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -54,6 +56,38 @@ class RuleAccessPolicyTest {
 
     assertThat(reloaded.retainsRights(policy, "ledger")).isEqualTo(isRetained);
     assertThat(reloaded.retainsRights(policy, "puffin-node-a1")).isTrue();
+  }
+
+  /** Pairwise comparisons of this many rules would take many minutes. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void comparesManyRulesOfOnePrincipal() {
+    var tls = new TlsSettings(Path.of("unused"), Path.of("unused"), Path.of("unused"));
+    List<AccessRule> rules =
+        IntStream.range(0, 200_000)
+            .mapToObj(index -> new AccessRule("ledger", AccessRule.Level.WRITE, index + "/"))
+            .toList();
+    AccessPolicy complete = new RuleAccessPolicy(tls, rules);
+    AccessPolicy reduced = new RuleAccessPolicy(tls, rules.subList(1, rules.size()));
+
+    assertThat(complete.retainsRights(reduced, "ledger")).isTrue();
+    assertThat(reduced.retainsRights(complete, "ledger")).isFalse();
+    assertThat(reduced.getDigest()).isNotEqualTo(complete.getDigest());
+  }
+
+  @Test
+  void omitsIncludedRulesFromTheDigest() {
+    var tls = new TlsSettings(Path.of("unused"), Path.of("unused"), Path.of("unused"));
+    var wideRule = new AccessRule("ledger", AccessRule.Level.WRITE, "ledger/");
+    List<AccessRule> rules =
+        List.of(
+            new AccessRule("ledger", AccessRule.Level.READ, "ledger/"),
+            new AccessRule("ledger", AccessRule.Level.WRITE, "ledger/7"),
+            wideRule,
+            wideRule);
+
+    assertThat(new RuleAccessPolicy(tls, rules).getDigest())
+        .isEqualTo(new RuleAccessPolicy(tls, List.of(wideRule)).getDigest());
   }
 
   @Test

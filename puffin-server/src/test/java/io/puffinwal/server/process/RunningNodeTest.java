@@ -25,6 +25,7 @@ import io.puffinwal.protocol.message.Trim;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.transport.NettyRuntime;
+import io.puffinwal.runtime.transport.TlsSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -142,6 +143,15 @@ class RunningNodeTest {
   }
 
   @Test
+  void servesOnlyHealthToPrincipalWithoutRule() throws Exception {
+    TlsSettings tls = cluster.issueCertificate("intern");
+
+    assertThat(cluster.sendAdminRequest("a1", "/metrics", true, tls).statusCode()).isEqualTo(403);
+    assertThat(cluster.sendAdminRequest("a1", "/health/live", true, tls).statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
   void refusesAdminRequestWithoutCertificate() {
     assertThatThrownBy(() -> cluster.sendAdminRequest("a1", "/metrics", false))
         .isInstanceOf(IOException.class);
@@ -177,6 +187,20 @@ class RunningNodeTest {
     assertThat(scrapeMetrics())
         .containsPattern("puffin_request_failures_total\\{code=\"permission_denied\"} [1-9]")
         .doesNotContain("ledger", "auditor");
+  }
+
+  @Test
+  void countsARefusalThatAHandlerSends() throws Exception {
+    double previousCount = readDenialCount();
+
+    sendRequest("mirror", createConsumerChange(ChangeConsumer.Operation.START_DROP));
+
+    assertThat(readDenialCount()).isGreaterThan(previousCount);
+  }
+
+  private static double readDenialCount() throws Exception {
+    Pattern sample = Pattern.compile("failures_total\\{code=\"permission_denied\"} (\\S+)");
+    return Double.parseDouble(findMatches(sample, scrapeMetrics()).iterator().next());
   }
 
   private static String scrapeMetrics() throws Exception {

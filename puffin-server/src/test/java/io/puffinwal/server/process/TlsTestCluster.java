@@ -103,7 +103,12 @@ final class TlsTestCluster implements AutoCloseable {
 
   HttpResponse<String> sendAdminRequest(String nodeId, String path, boolean hasCertificate)
       throws Exception {
-    TlsMaterial material = TlsMaterial.load(monitoringTls);
+    return sendAdminRequest(nodeId, path, hasCertificate, monitoringTls);
+  }
+
+  HttpResponse<String> sendAdminRequest(
+      String nodeId, String path, boolean hasCertificate, TlsSettings tls) throws Exception {
+    TlsMaterial material = TlsMaterial.load(tls);
     SslContextBuilder builder =
         SslContextBuilder.forClient()
             .sslProvider(SslProvider.JDK)
@@ -141,6 +146,7 @@ final class TlsTestCluster implements AutoCloseable {
         privateKeyFile: tls/puffin-node-%1$s.pem
         trustedCertificatesFile: tls/ca.crt
       access:
+        - {principal: prometheus, right: read, logPrefix: no-logs/}
         - {principal: ledger, right: write, logPrefix: ledger/}
         - {principal: auditor, right: read, logPrefix: ledger/}
         - {principal: warehouse, right: consume, logPrefix: ledger/}

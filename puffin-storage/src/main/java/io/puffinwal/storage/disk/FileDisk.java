@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -116,7 +117,7 @@ public final class FileDisk implements Disk {
    */
   public static FileDisk openReadOnly(Path directory) throws IOException {
     if (!Files.exists(directory.resolve(LOCK_FILE))) {
-      return new FileDisk(directory, Runnable::run, null, true);
+      return openWithoutLock(directory);
     }
     FileChannel lockChannel = FileChannel.open(directory.resolve(LOCK_FILE), READ);
     try {
@@ -126,6 +127,11 @@ public final class FileDisk implements Disk {
       lockChannel.close();
       throw e;
     }
+  }
+
+  /** Like {@link #openReadOnly}, but a node may be running or start, and change the files. */
+  public static FileDisk openWithoutLock(Path directory) throws IOException {
+    return new FileDisk(directory, Runnable::run, null, true);
   }
 
   private static void lockDirectory(Path directory, FileChannel lockChannel, boolean isShared)
@@ -321,7 +327,14 @@ public final class FileDisk implements Disk {
     SortedMap<String, Long> fileSizes = new TreeMap<>();
     try (Stream<Path> paths = Files.list(directory)) {
       for (Path path : paths.toList()) {
-        fileSizes.put(path.getFileName().toString(), Files.size(path));
+        try {
+          fileSizes.put(path.getFileName().toString(), Files.size(path));
+        } catch (NoSuchFileException e) {
+          // A running node may have deleted it since the listing. A dangling link is an error.
+          if (Files.isSymbolicLink(path)) {
+            throw e;
+          }
+        }
       }
     }
 

@@ -50,7 +50,7 @@ public final class DataDirectory {
 
   /** Returns the id of the node that {@code directory} was formatted for. */
   public static String readNodeId(Path directory) throws IOException {
-    try (FileDisk disk = FileDisk.openReadOnly(directory)) {
+    try (FileDisk disk = FileDisk.openWithoutLock(directory)) {
       return new ManifestFiles(new RetryingReader(disk)).getManifest().nodeId();
     }
   }
@@ -63,7 +63,7 @@ public final class DataDirectory {
     if (!isFormatted(directory)) {
       return settings.capacityBytes() / settings.fileBytes();
     }
-    try (FileDisk disk = FileDisk.openReadOnly(directory)) {
+    try (FileDisk disk = FileDisk.openWithoutLock(directory)) {
       int fileBytes = new ManifestFiles(new RetryingReader(disk)).getManifest().fileBytes();
       long totalBytes = disk.listFiles().values().stream().mapToLong(Long::longValue).sum();
       return Math.max(settings.capacityBytes(), totalBytes) / fileBytes;
@@ -72,7 +72,7 @@ public final class DataDirectory {
 
   /** Returns the value of {@link JournalStore#getNodeMetadata} without replaying the journal. */
   public static byte[] readNodeMetadata(Path directory) throws IOException {
-    try (FileDisk disk = FileDisk.openReadOnly(directory)) {
+    try (FileDisk disk = FileDisk.openWithoutLock(directory)) {
       RetryingReader reader = new RetryingReader(disk);
       return new NodeMetadataFiles(reader, new ManifestFiles(reader)).getValue();
     }

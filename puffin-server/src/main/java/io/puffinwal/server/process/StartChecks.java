@@ -1,0 +1,60 @@
+package io.puffinwal.server.process;
+
+import io.puffinwal.protocol.cluster.Release;
+import io.puffinwal.server.config.ConfigFiles;
+import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.server.metadata.StoredClusterState;
+import io.puffinwal.storage.disk.VolatileStorage;
+import io.puffinwal.storage.engine.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The checks of a start that need no network. They change nothing and take no lock. */
+public final class StartChecks {
+  private StartChecks() {}
+
+  /** Makes every check, with the limits of this process. The directory need not be formatted. */
+  public static void checkNode(NodeConfig config) throws IOException {
+    ConfigFiles.checkFiles(config);
+    computeBudget(config);
+    checkDirectory(config);
+  }
+
+  /** Throws ConfigException if this process has too little memory or too few file descriptors. */
+  static ProcessBudget computeBudget(NodeConfig config) throws IOException {
+    return ProcessBudget.divideResources(
+        ProcessResources.readLimits(),
+        config.store(),
+        DataDirectory.countMaxFiles(config.dataDirectory(), config.store()),
+        config.cacheBytes());
+  }
+
+  /** Checks the data directory's mount and, if it is formatted, its node and feature level. */
+  static void checkDirectory(NodeConfig config) throws IOException {
+    Path directory = config.dataDirectory();
+    if (!config.isVolatileStorageAllowed()) {
+      VolatileStorage.requireDurable(directory);
+    }
+    if (!DataDirectory.isFormatted(directory)) {
+      return;
+    }
+    String ownerId = DataDirectory.readNodeId(directory);
+    if (!ownerId.equals(config.nodeId())) {
+      throw new IOException(
+          "Data directory %s belongs to node %s, but nodeId is %s. Correct nodeId or storage.directory."
+              .formatted(directory, ownerId, config.nodeId()));
+    }
+    // A replay would take the journal entries of a higher level for damage.
+    StoredClusterState copy =
+        StoredClusterState.decodeCopy(DataDirectory.readNodeMetadata(directory));
+    if (copy != null && copy.state().featureLevel() > Release.CURRENT.maxFeatureLevel()) {
+      throw new IOException(
+          "Data directory %s is at feature level %d, but version %s supports levels up to %d. Install a later version."
+              .formatted(
+                  directory,
+                  copy.state().featureLevel(),
+                  Release.CURRENT.version(),
+                  Release.CURRENT.maxFeatureLevel()));
+    }
+  }
+}
