@@ -157,13 +157,18 @@ final class OutlierDetector {
     return 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, doublingCount);
   }
 
-  /** Near the cluster's capacity many nodes lag, and most too briefly to be published as slow. */
+  /**
+   * Near the cluster's capacity many nodes lag, and most too briefly to be published as slow. A few
+   * nodes of a large cluster may each have a fault of their own.
+   */
   private int computeRequiredLagSeverity(History own) {
     long otherCount =
         historyByNodeId.values().stream()
             .filter(history -> history != own && tick < history.recentLagEndTick)
             .count();
-    return 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, otherCount);
+    return otherCount < reports.size() / NODES_PER_DOUBLING
+        ? 1
+        : 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, otherCount);
   }
 
   private boolean isBusy(NodeReport own) {
