@@ -160,6 +160,11 @@ final class RecordExporter {
           && !hasTombstone(replicas)
           && (segmentsById.containsKey(id)
               || isNewerThanEntry(id, entry)
+              || replicas.stream()
+                  .anyMatch(
+                      replica ->
+                          ForeignSegments.isForeign(
+                              id, replica.log().getState(), entry, releasedSequence))
               || entry.findArchive(
                       archive ->
                           archive.containsEpoch(id.epoch())
@@ -307,7 +312,10 @@ final class RecordExporter {
     return null;
   }
 
-  /** An unlisted segment that is not newer has been truncated, or was never part of the log. */
+  /**
+   * An unlisted segment that is not newer has been truncated, was never part of the log, or is
+   * foreign.
+   */
   private static boolean isNewerThanEntry(QuorumLogId id, MetadataEntry entry) {
     Segment openSegment = entry.findOpenSegment();
     return id.epoch() > entry.epoch()

@@ -72,6 +72,32 @@ class RecordExporterTest {
   }
 
   @Test
+  void exportsAnUnlistedSegmentWhoseEpochWasGrantedAgain() throws IOException {
+    QuorumLogId id = new QuorumLogId(RETAINED_NAME, 0, 1, 7);
+    MetadataEntry entry = MetadataEntry.NONE.startEpoch(1, -1, 0, 0);
+
+    try (OfflineStore entryStore = createHistory(entry, 1, (byte) 2);
+        OfflineStore segmentStore = createStore(Map.of(id, new byte[] {1}))) {
+      assertThat(exportPayloads(List.of("the sequences of"), entryStore, segmentStore))
+          .containsExactly((byte) 1, (byte) 2);
+    }
+  }
+
+  @Test
+  void distinguishesAForeignSegmentFromAReleasedOneByItsTimestamp() {
+    QuorumLogId id = new QuorumLogId(RETAINED_NAME, 0, 2, 7);
+    MetadataEntry entry =
+        MetadataEntry.NONE
+            .startEpoch(1, 1, 0, 1, 0, new Opening(1000, ""))
+            .startEpoch(2, 2, 5, 2, 0, new Opening(3000, ""));
+    ReplicaState state = createCommittedState(ReplicaState.EMPTY.entry());
+
+    assertThat(ForeignSegments.isForeign(id, state.raiseTimestamp(2000), entry, 9)).isTrue();
+    assertThat(ForeignSegments.isForeign(id, state.raiseTimestamp(3000), entry, 9)).isFalse();
+    assertThat(ForeignSegments.isForeign(id, state.raiseTimestamp(500), entry, 9)).isFalse();
+  }
+
+  @Test
   void omitsRecordsWhoseCopiesDiffer() throws IOException {
     MetadataEntry entry = MetadataEntry.NONE.startEpoch(10, 1, 0, 0);
 
