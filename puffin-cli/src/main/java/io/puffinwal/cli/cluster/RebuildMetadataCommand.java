@@ -186,7 +186,7 @@ final class RebuildMetadataCommand implements Runnable {
     lines.add("If a node of the cluster is not listed, cancel and add it to --endpoints.");
     if (!plan.nodeIdsByRivalHistory().isEmpty()) {
       lines.add(
-          "Each partition continues with one of the histories on %s. The records of the others remain only in the copies that the nodes keep."
+          "Each partition continues with one of the histories on %s. The records of the others remain only in the copies that the nodes keep. Consumers restart at the first stored records."
               .formatted(plan.nodeIdsByRivalHistory()));
     } else if (plan.isForked()) {
       lines.add("The history has forked. The histories are merged, and every node rejoins.");

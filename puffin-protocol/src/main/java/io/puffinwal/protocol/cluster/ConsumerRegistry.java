@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Wire;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,6 +82,33 @@ public record ConsumerRegistry(
             .putConsumer(
                 new ConsumerRegistration(
                     List.of(newId), consumer.name(), consumer.principal(), 0, false, true, 0));
+  }
+
+  /**
+   * R26: replaces the ids of each consumer, because its cursors may count the records of a history
+   * that was given up. Running instances fail, and an open starts at the first stored records. It
+   * has no effect until the registry is migrated.
+   *
+   * @param stateVersion makes the new ids differ from those of every other reset
+   */
+  public ConsumerRegistry resetCursors(long stateVersion) {
+    if (!isMigrated) {
+      return this;
+    }
+    List<ConsumerRegistration> newRegistrations = new ArrayList<>();
+    List<Long> newDroppedIds = new ArrayList<>(droppedIds);
+    for (ConsumerRegistration consumer : registrations) {
+      if (consumer.isExpired()) {
+        newRegistrations.add(consumer);
+        continue;
+      }
+      long newId = Wire.mixBits(Wire.mixBits(stateVersion) + consumer.getId()) >>> 1 | 1;
+      newDroppedIds.addAll(consumer.ids());
+      newRegistrations.add(
+          new ConsumerRegistration(
+              List.of(newId), consumer.name(), consumer.principal(), 0, false, false, 0));
+    }
+    return new ConsumerRegistry(newRegistrations, newDroppedIds, isMigrated);
   }
 
   public List<ConsumerRegistration> listExpired(String name) {

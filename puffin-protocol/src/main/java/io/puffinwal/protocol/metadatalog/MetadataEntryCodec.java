@@ -104,19 +104,7 @@ public final class MetadataEntryCodec {
    * @throws MalformedDataException if it violates the format or an entry's invariants
    */
   public static MetadataEntry decode(byte[] payload) {
-    return Wire.decode(
-        Unpooled.wrappedBuffer(payload), in -> readEntry(in, /* includesRanges= */ true));
-  }
-
-  /** Like {@link #decode}, but skips the ranges and loads no archive. */
-  public static List<Segment> decodeSegments(ByteBuf payload) {
-    return Wire.decode(
-        payload,
-        in -> {
-          MetadataEntry entry = readEntry(in, /* includesRanges= */ false);
-          in.skipBytes(in.readableBytes());
-          return entry.segments();
-        });
+    return Wire.decode(Unpooled.wrappedBuffer(payload), MetadataEntryCodec::readEntry);
   }
 
   /** Returns true if {@code record}, with its header, has the deletion flag. Validates nothing. */
@@ -239,7 +227,7 @@ public final class MetadataEntryCodec {
     return formatVersion;
   }
 
-  private static MetadataEntry readEntry(ByteBuf in, boolean includesRanges) {
+  private static MetadataEntry readEntry(ByteBuf in) {
     int formatVersion = readFormatVersion(in);
     boolean isDeleted = Wire.readVarLong(in) != 0;
     long epoch = Wire.readVarLong(in);
@@ -259,7 +247,7 @@ public final class MetadataEntryCodec {
             readSegments(in, formatVersion),
             formatVersion < 4 ? Opening.UNKNOWN : new OpeningCodec().readOpening(in),
             formatVersion < 4 ? 0 : Wire.readVarLong(in),
-            readHistory(in, formatVersion, includesRanges));
+            readHistory(in, formatVersion));
     checkInvariants(entry);
     return entry;
   }
@@ -290,10 +278,9 @@ public final class MetadataEntryCodec {
     return List.copyOf(segments);
   }
 
-  private static EpochHistory readHistory(ByteBuf in, int formatVersion, boolean includesRanges) {
+  private static EpochHistory readHistory(ByteBuf in, int formatVersion) {
     List<Archive> archives = formatVersion < 3 ? List.of() : readArchives(in);
-    return new EpochHistory(
-        Wire.readVarLong(in), archives, includesRanges ? readRanges(in, formatVersion) : List.of());
+    return new EpochHistory(Wire.readVarLong(in), archives, readRanges(in, formatVersion));
   }
 
   private static List<Archive> readArchives(ByteBuf in) {

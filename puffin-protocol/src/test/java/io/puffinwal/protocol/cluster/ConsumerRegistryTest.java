@@ -52,6 +52,25 @@ class ConsumerRegistryTest {
     assertThat(expired.mergeFork(registeredAgain).listExpired("feed")).isEmpty();
   }
 
+  @Test
+  void resetReplacesTheIdsAndKeepsOwnersAndExpiries() {
+    var registry =
+        ConsumerRegistry.EMPTY
+            .putConsumer(createRegistration("feed", 1L, 2L).createRevision("warehouse", false))
+            .putConsumer(createRegistration("expired", 3L))
+            .expireConsumer(3, 4);
+
+    ConsumerRegistry reset = registry.resetCursors(9);
+
+    ConsumerRegistration feed = reset.listByName("feed").get(0);
+    assertThat(feed.ids()).hasSize(1).doesNotContain(1L, 2L);
+    assertThat(feed.principal()).isEqualTo("warehouse");
+    assertThat(feed.format2Id()).isZero();
+    assertThat(reset.droppedIds()).containsExactly(3L, 1L, 2L);
+    assertThat(reset.listExpired("expired")).isEqualTo(registry.listExpired("expired"));
+    assertThat(registry.resetCursors(10).findById(feed.getId())).isNull();
+  }
+
   private static ConsumerRegistration createRegistration(String name, Long... ids) {
     return new ConsumerRegistration(
         List.of(ids), new ConsumerName(name, "ledger/"), "", 0, false, false, 5);

@@ -34,7 +34,14 @@ final class DiskTrust {
     for (int partition = 0; partition < partitions.size(); partition++) {
       protectDisks(nodes, state.getMembership(partition), partitions.get(partition));
     }
-    return state.withPartitions(partitions).withNodes(nodes);
+    ClusterState trusted = state.withPartitions(partitions).withNodes(nodes);
+    return countConflicts(trusted) < countConflicts(state)
+        ? trusted.withConsumers(state.consumers().resetCursors(state.version()))
+        : trusted;
+  }
+
+  private static long countConflicts(ClusterState state) {
+    return state.partitions().stream().filter(Membership::hasConflict).count();
   }
 
   private static void validateStatement(NodeInfo node, TrustDisks request) {

@@ -3,7 +3,9 @@ package io.puffinwal.server.hold;
 import io.puffinwal.protocol.Format2Register;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
+import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.server.lifecycle.Format2Registry;
+import io.puffinwal.server.replica.AcceptedFork;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import java.util.List;
@@ -46,8 +48,16 @@ public final class RegistryMigration {
     context
         .cluster()
         .update(
-            current -> current.withConsumers(consumers.extendRegistry(current)),
+            current -> current.withConsumers(extendRegistry(consumers, current)),
             () -> isWriting = false);
+  }
+
+  /** An accepted fork cannot reset the cursors of consumers that are not migrated yet. */
+  private ConsumerRegistry extendRegistry(Format2Registry consumers, ClusterState state) {
+    ConsumerRegistry extended = consumers.extendRegistry(state);
+    return !state.consumers().isMigrated() && AcceptedFork.isAccepted(context.cluster())
+        ? extended.resetCursors(state.version())
+        : extended;
   }
 
   private void reportOverflow(List<ConsumerRegistration> copied) {

@@ -12,6 +12,7 @@ import io.puffinwal.protocol.message.RecordJoins;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.server.replica.AcceptedFork;
 import io.puffinwal.server.replica.DeletedLogTable;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -197,6 +198,35 @@ final class PartitionJoin {
     }
 
     void start() {
+      if (isBarrier || !AcceptedFork.isAccepted(context.cluster())) {
+        startMerges();
+      } else if (AcceptedFork.hasUnmergedMember(context.cluster(), membership)) {
+        new OpenSegmentCheck(context, availability, tailScope, this::compareRecords)
+            .start(partition, completeSources);
+      } else if (isOwnSource) {
+        startMerges();
+      } else {
+        compareRecords();
+      }
+    }
+
+    private void compareRecords() {
+      new RecordComparison(
+              context,
+              availability.getRouter(),
+              partition,
+              tailScope,
+              isComplete -> {
+                if (isComplete) {
+                  startMerges();
+                } else {
+                  listener.handleResult(PartitionJoin.this, false);
+                }
+              })
+          .start(completeSources);
+    }
+
+    private void startMerges() {
       if (isOwnSource) {
         scheduleMerges();
       } else {

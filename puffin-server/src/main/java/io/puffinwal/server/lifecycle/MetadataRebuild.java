@@ -2,6 +2,7 @@ package io.puffinwal.server.lifecycle;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetNodeMetadata;
@@ -191,8 +192,12 @@ public final class MetadataRebuild {
       completion.complete(null);
       return completion;
     }
+    ClusterState state = getPlan().state();
+    if (!getPlan().nodeIdsByRivalHistory().isEmpty()) {
+      state = state.withConsumers(state.consumers().resetCursors(state.version()));
+    }
     StoredClusterState.createRebuilt(
-            getPlan().state(), getPlan().heads(), loop.getRandom().nextLong(), storeValue.version())
+            state, getPlan().heads(), loop.getRandom().nextLong(), storeValue.version())
         .write(
             metadataStore,
             storeValue,

@@ -1,5 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
+import static io.puffinwal.server.metadata.RebuildPromise.VERSIONS_PER_GENERATION;
+
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Member;
@@ -23,12 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives a {@link RebuildPlan} from the nodes' copies of the cluster state, without I/O. */
 final class RebuildPlanner {
-  /**
-   * The version of a rebuilt state determines its other counters, so one promise orders them all.
-   * Each generation is the version divided by this.
-   */
-  private static final int VERSIONS_PER_GENERATION = 8;
-
   /** Limits the effect of a wrong clock on the counters, which then last for over 500 rebuilds. */
   private static final long MAX_CLOCK_TERM = 1L << 41;
 

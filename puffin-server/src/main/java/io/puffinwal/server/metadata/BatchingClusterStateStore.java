@@ -144,6 +144,11 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   }
 
   @Override
+  public long getRebuiltVersion() {
+    return publisher.getPublished().lineage().getRebuiltVersion();
+  }
+
+  @Override
   public Lineage.Write getLastWrite() {
     return publisher.getPublished().lineage().getLastWrite();
   }

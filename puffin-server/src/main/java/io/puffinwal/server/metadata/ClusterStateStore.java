@@ -19,6 +19,9 @@ public interface ClusterStateStore {
   /** Returns the write that created {@link #getState}, which identifies it across forks. */
   Lineage.Write getLastWrite();
 
+  /** Returns the version of the last rebuild that {@link #getState} descends from, or 0. */
+  long getRebuiltVersion();
+
   /** Returns false if {@code write} is later than {@link #getState} or belongs to a fork of it. */
   boolean includesWrite(Lineage.Write write);
 

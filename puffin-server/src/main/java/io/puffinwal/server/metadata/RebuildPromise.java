@@ -15,6 +15,12 @@ public final class RebuildPromise implements DurableStatePublisher.StateWriter {
   /** The least distance from a promised version down to an earlier promise or state. */
   public static final long MIN_VERSION_GAP = 1 << 22;
 
+  /**
+   * The version of a rebuilt state determines its other counters, so one promise orders them all.
+   * Each generation is the version divided by this.
+   */
+  public static final int VERSIONS_PER_GENERATION = 8;
+
   /** A response holds 48 bits of a generation, which a rebuild sets to an eighth of its version. */
   public static final long MAX_VERSION = (1L << 51) - (1L << 40);
 

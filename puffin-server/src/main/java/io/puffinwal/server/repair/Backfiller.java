@@ -15,6 +15,7 @@ import io.puffinwal.runtime.AsyncSemaphore.Permit;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.server.replica.AcceptedFork;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -149,8 +151,9 @@ final class Backfiller {
     return !waitingCopies.isEmpty();
   }
 
-  /** Returns the nodes that may hold the partition's records, those of this zone first. */
-  private List<String> listSources(Partition partition) {
+  /** Returns the nodes that may hold the replica's records, those of this zone first. */
+  private List<String> listSources(Replica replica) {
+    Partition partition = replica.getPartition();
     ClusterState state = context.cluster().getState();
     Membership membership = partition.getMembership();
     List<String> nodeIds = new ArrayList<>();
@@ -167,6 +170,15 @@ final class Backfiller {
     }
     nodeIds.removeIf(
         nodeId -> nodeId.equals(table.getNodeId()) || !getChannel(nodeId).isResponsive());
+    if (AcceptedFork.isAmbiguous(replica.getId()) && AcceptedFork.isAccepted(context.cluster())) {
+      // Only the voters' records have been compared with those of the surviving history.
+      nodeIds.sort(
+          Comparator.comparing(
+              nodeId ->
+                  membership.selectZones(
+                          member -> member.isVoter() && member.nodeId().equals(nodeId))
+                      == 0));
+    }
     return nodeIds;
   }
 
@@ -212,7 +224,7 @@ final class Backfiller {
 
     void readNextRange(Permit permit) {
       if (sources.isEmpty()) {
-        sources = listSources(replica.getPartition());
+        sources = listSources(replica);
       }
       long endIndex =
           isActive() && !sources.isEmpty() && !context.store().isFull() ? selectNextGap() : 0;

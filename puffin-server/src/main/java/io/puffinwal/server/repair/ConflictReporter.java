@@ -50,7 +50,8 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
     }
   }
 
-  private void stopPartition(QuorumLogId id, ReplicaState left, ReplicaState right) {
+  @Override
+  public void stopPartition(QuorumLogId id, ReplicaState left, ReplicaState right) {
     Partition partition = context.table().getPartition(id.partition());
     if (partition.hasConflict()) {
       return;

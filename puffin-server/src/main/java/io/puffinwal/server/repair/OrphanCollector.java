@@ -6,7 +6,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -40,17 +40,22 @@ import org.jspecify.annotations.Nullable;
  * <p>Any committed entry, however old, is sufficient proof: every later entry derives from it and
  * adds only segments that follow its last one. The collector cycles through all segments at a
  * bounded rate, so it needs no state that survives a restart.
+ *
+ * <p>That proof fails if an operator has given up a disk with a later entry (R22). An unlisted
+ * segment with records therefore stays until no such disk, and no kept copy of one, exists.
  */
 final class OrphanCollector {
   private static final int MAX_LOGS_PER_CALL = 64;
   private static final int MAX_VISITS_PER_CALL = 1024;
 
   private final NodeContext context;
+  private final GivenUpDisks givenUpDisks;
   private int partitionIndex;
   private @Nullable QuorumLogId cursor;
 
   OrphanCollector(NodeContext context) {
     this.context = context;
+    givenUpDisks = new GivenUpDisks(context);
   }
 
   /** Checks the segments of the next logs, and passes each partition at most once. */
@@ -103,9 +108,10 @@ final class OrphanCollector {
 
   /** Passes one voter's state of {@code id} to {@code onState}, if that voter answers. */
   private void requestState(QuorumLogId id, Consumer<ReplicaState> onState) {
-    List<Member> members = context.cluster().getState().getMembership(id.partition()).members();
+    Membership membership = context.cluster().getState().getMembership(id.partition());
     // A random zone in each cycle, because any one may be down.
-    String nodeId = members.get(context.loop().getRandom().nextInt(members.size())).nodeId();
+    int zoneIndex = context.loop().getRandom().nextInt(membership.members().size());
+    String nodeId = membership.members().get(zoneIndex).nodeId();
     if (nodeId.equals(context.table().getNodeId())) {
       // Like a peer, this node answers only as a voter: any other state may be from a damaged disk.
       if (context.table().getPartition(id.partition()).isVoter()) {
@@ -118,7 +124,9 @@ final class OrphanCollector {
         TrafficClass.BULK,
         new GetStatus(id, Long.MAX_VALUE),
         message -> {
-          if (message instanceof StatusResponse response) {
+          // A later join may follow a command of which this node's cluster state shows nothing.
+          if (message instanceof StatusResponse response
+              && membership.isVote(zoneIndex, response.memberId(), response.generation())) {
             onState.accept(response.state());
           }
         });
@@ -207,7 +215,7 @@ final class OrphanCollector {
    * The ends of closed segments are final even in an uncommitted entry; nothing else is used of
    * one.
    */
-  private static ReplicaState applyEntry(
+  private ReplicaState applyEntry(
       QuorumLogId id,
       ReplicaState own,
       @Nullable Segment segment,
@@ -222,6 +230,10 @@ final class OrphanCollector {
               ReplicaRules.applyCommit(id, own, segment.getCommit(truncationPoint)),
               retainedSequence - segment.startSequence());
     }
-    return MetadataEntries.mayListLater(entry, id) || !isCommitted ? own : ReplicaState.TOMBSTONE;
+    boolean isOrphan = isCommitted && !MetadataEntries.mayListLater(entry, id);
+    boolean hasRecords = own.position().end() > own.trimIndex();
+    return isOrphan && (!hasRecords || givenUpDisks.checkReconciled())
+        ? ReplicaState.TOMBSTONE
+        : own;
   }
 }

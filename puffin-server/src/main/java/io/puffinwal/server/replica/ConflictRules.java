@@ -1,16 +1,18 @@
 package io.puffinwal.server.replica;
 
-import io.netty.buffer.Unpooled;
-import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.metadatalog.EpochHistory;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.protocol.metadatalog.Opening;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** R22: recognizes two replica states that no single history produces. Pure functions. */
 public final class ConflictRules {
@@ -62,11 +64,13 @@ public final class ConflictRules {
     boolean isLeftEarlier = right.position().isAfter(left.position());
     ReplicaState earlier = isLeftEarlier ? left : right;
     ReplicaState later = isLeftEarlier ? right : left;
-    List<Segment> laterSegments = decodeSegments(later);
-    List<Segment> earlierSegments = decodeSegments(earlier);
-    if (earlierSegments == null || laterSegments == null) {
+    MetadataEntry laterEntry = MetadataEntries.decodeEntry(later);
+    MetadataEntry earlierEntry = MetadataEntries.decodeEntry(earlier);
+    if (earlierEntry == null || laterEntry == null) {
       return false;
     }
+    List<Segment> laterSegments = laterEntry.segments();
+    List<Segment> earlierSegments = earlierEntry.segments();
     boolean isListCommitted =
         earlier.commit().equals(earlier.position())
             || earlierSegments.stream()
@@ -74,7 +78,10 @@ public final class ConflictRules {
                 .anyMatch(segment -> !mayPrecedeCommit(later.position(), laterSegments, segment));
     // Each epoch adds its first entry after all committed ones.
     long committedCount = Math.max(earlier.commit().end(), isListCommitted ? 1 : 0);
-    if (hasPositionConflict || later.position().end() <= committedCount) {
+    if (hasPositionConflict
+        || later.position().end() <= committedCount
+        || areRangesContradictory(earlierEntry, laterEntry)
+        || areRangesContradictory(laterEntry, earlierEntry)) {
       return true;
     }
     int laterIndex = 0;
@@ -90,6 +97,74 @@ public final class ConflictRules {
       }
     }
     return false;
+  }
+
+  /**
+   * R13: an epoch's range is final, even in an entry that never commits, and outlasts the epoch's
+   * segments. Returns true if {@code other} excludes one of the ranges of {@code entry}.
+   */
+  private static boolean areRangesContradictory(MetadataEntry entry, MetadataEntry other) {
+    long firstEpoch = computeFirstListedEpoch(other.history());
+    Iterator<EpochHistory.Range> otherRanges =
+        other.history().ranges().stream().filter(range -> range.epoch() >= firstEpoch).iterator();
+    for (EpochHistory.Range range : entry.history().ranges()) {
+      if (range.epoch() == other.epoch()) {
+        return range.startSequence() != other.epochStartSequence()
+            || haveDifferentOpeners(range.opening(), other.opening());
+      }
+      if (range.epoch() >= firstEpoch && range.epoch() < other.epoch()) {
+        EpochHistory.Range match = null;
+        while (otherRanges.hasNext() && (match == null || match.epoch() < range.epoch())) {
+          match = otherRanges.next();
+        }
+        if (match == null
+            || match.epoch() != range.epoch()
+            || match.startSequence() != range.startSequence()
+            || match.endSequence() != range.endSequence()
+            || haveDifferentOpeners(range.opening(), match.opening())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean haveDifferentOpeners(Opening left, Opening right) {
+    return left.isKnown() && right.isKnown() && !left.equals(right);
+  }
+
+  /**
+   * Returns the first epoch whose range is neither forgotten nor archived. The range of epoch 0
+   * holds no records: it precedes an imported log's first sequence, which is not final.
+   */
+  private static long computeFirstListedEpoch(EpochHistory history) {
+    long archivedEpoch =
+        history.archives().isEmpty() ? 0 : history.archives().getLast().lastEpoch();
+    return Math.max(history.oldestResolvableEpoch(), archivedEpoch + 1);
+  }
+
+  /**
+   * Returns the most records that {@code segment} can have committed in the history of {@code
+   * entry}, or Long.MAX_VALUE if the segment's epoch has not ended there.
+   */
+  public static long computeMaxRecordCount(Segment segment, MetadataEntry entry) {
+    if (segment.epoch() > entry.epoch()
+        || (segment.epoch() == entry.epoch() && !entry.isDeleted())) {
+      return Long.MAX_VALUE;
+    }
+    long endSequence =
+        segment.epoch() < computeFirstListedEpoch(entry.history())
+            ? entry.history().archives().stream()
+                .filter(archive -> archive.lastEpoch() >= segment.epoch())
+                .mapToLong(
+                    archive ->
+                        archive.firstEpoch() > segment.epoch()
+                            ? archive.startSequence()
+                            : archive.endSequence())
+                .findFirst()
+                .orElse(entry.epochStartSequence())
+            : Objects.requireNonNull(entry.findFinalRange(segment.epoch())).endSequence();
+    return Math.max(0, endSequence - segment.startSequence());
   }
 
   /**
@@ -117,15 +192,5 @@ public final class ConflictRules {
                 && earlier.isClosed()
                 && earlier.ordinal() == later.ordinal()
                 && !earlier.equals(later)));
-  }
-
-  private static @Nullable List<Segment> decodeSegments(ReplicaState state) {
-    try {
-      return MetadataEntryCodec.decodeSegments(Unpooled.wrappedBuffer(state.copyEntryPayload()));
-    } catch (MalformedDataException e) {
-      // A client of a later format, or a faulty one, wrote it. Clients report that when they read
-      // it.
-      return null;
-    }
   }
 }

@@ -31,6 +31,9 @@ public final class ReplicaTable {
   /** Receives two states of one quorum log that contradict each other (R22). */
   public interface ConflictListener {
     void handleContradiction(QuorumLogId id, ReplicaState left, ReplicaState right);
+
+    /** Like {@link #handleContradiction}, for states that are proven to be of two histories. */
+    void stopPartition(QuorumLogId id, ReplicaState left, ReplicaState right);
   }
 
   /** Learns of segment replicas as they enter and leave the table. */
@@ -130,6 +133,11 @@ public final class ReplicaTable {
       Objects.requireNonNull(conflictListener).handleContradiction(id, left, right);
     }
     return !areContradictory;
+  }
+
+  /** Stops the partition of {@code id}, whose two states are proven to be of two histories. */
+  public void reportConflict(QuorumLogId id, ReplicaState left, ReplicaState right) {
+    Objects.requireNonNull(conflictListener).stopPartition(id, left, right);
   }
 
   public String getNodeId() {

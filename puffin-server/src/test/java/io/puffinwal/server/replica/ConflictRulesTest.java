@@ -10,6 +10,8 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.protocol.metadatalog.Opening;
+import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +87,51 @@ class ConflictRulesTest {
     assertThat(
             ConflictRules.areContradictory(ID, first.withCommit(Position.ZERO), rival, _ -> true))
         .isTrue();
+  }
+
+  @Test
+  void detectsDifferentRangesAfterTheirSegmentsAreDeleted() {
+    ReplicaState earlier = createCommitted(SECOND.startEpoch(3, 33, 6, 0), 3);
+
+    assertThat(areContradictory(earlier, createTruncated(SECOND, 6))).isFalse();
+    assertThat(areContradictory(earlier, createTruncated(SECOND, 5))).isTrue();
+    assertThat(areContradictory(earlier, createTruncated(SECOND, 7))).isTrue();
+    assertThat(
+            areContradictory(
+                createCommitted(SECOND.startEpoch(3, 33, 5, 0), 3), createTruncated(SECOND, 6)))
+        .isTrue();
+  }
+
+  @Test
+  void detectsTwoOpenersOfAnEpochAfterItsSegmentIsDeleted() {
+    MetadataEntry second = FIRST.startEpoch(2, 22, 5, 2, 0, new Opening(1000, ""));
+    MetadataEntry rival = FIRST.startEpoch(2, 23, 5, 2, 0, new Opening(2000, ""));
+
+    assertThat(areContradictory(createCommitted(second, 2), createTruncated(second, 6))).isFalse();
+    assertThat(areContradictory(createCommitted(second, 2), createTruncated(rival, 6))).isTrue();
+  }
+
+  @Test
+  void ignoresTheFirstSequenceOfAnImportThatNeverCommitted() {
+    MetadataEntry imported = MetadataEntry.NONE.deleteLog(100).startEpoch(1, 11, 100, 0);
+    MetadataEntry created = MetadataEntry.NONE.startEpoch(2, 22, 0, 0);
+
+    assertThat(
+            areContradictory(
+                createCommitted(imported, 1).withCommit(Position.ZERO),
+                createTruncated(created, 6)))
+        .isFalse();
+  }
+
+  /** Ends the epoch of {@code entry} at {@code endSequence}, and deletes all closed segments. */
+  private static ReplicaState createTruncated(MetadataEntry entry, long endSequence) {
+    return createCommitted(
+        entry
+            .startEpoch(9, 99, endSequence, 9, 0, entry.opening())
+            .truncateBelow(endSequence)
+            .releaseBelow(endSequence)
+            .removeSegments(Segment::isClosed),
+        9);
   }
 
   @Test

@@ -9,10 +9,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps copies of a disk as snapshots, which the simulated operator moves off the node at once. */
+/**
+ * Keeps copies of a disk as snapshots. By default, the operator moves them off the node at once.
+ */
 final class SimulatedKeptCopies implements KeptCopies {
   private final MemoryDisk disk;
   private final NavigableMap<Long, MemoryDisk.Snapshot> snapshotByIncarnation = new TreeMap<>();
+  private boolean isReported;
 
   SimulatedKeptCopies(MemoryDisk disk) {
     this.disk = disk;
@@ -26,7 +29,13 @@ final class SimulatedKeptCopies implements KeptCopies {
 
   @Override
   public List<String> listPaths() {
-    return List.of();
+    return isReported
+        ? snapshotByIncarnation.keySet().stream().map(each -> "kept-" + each).toList()
+        : List.of();
+  }
+
+  void setReported(boolean isReported) {
+    this.isReported = isReported;
   }
 
   List<MemoryDisk.Snapshot> listSnapshots() {

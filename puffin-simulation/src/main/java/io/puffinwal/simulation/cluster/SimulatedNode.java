@@ -83,6 +83,11 @@ public final class SimulatedNode {
     return keptCopies.listSnapshots();
   }
 
+  /** While {@code isReported}, the operator leaves the kept copies on the node. */
+  public void setReportsKeptCopies(boolean isReported) {
+    keptCopies.setReported(isReported);
+  }
+
   public DiskCondition getDiskCondition() {
     return diskCondition;
   }

@@ -3,9 +3,15 @@ package io.puffinwal.simulation.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.client.LogConsumer;
+import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
@@ -20,6 +26,7 @@ import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -97,6 +104,20 @@ abstract class RebuildFixture {
   /** Leaves c0 in one history, and a0 and b0 in another, whose records are expected. */
   void commitInTwoHistories(Runnable finishFirstHistory) {
     startCluster(1, 1);
+    createFork(
+        () -> {
+          appendToAllLogs("first-history");
+          cluster.runFor(SETTLING_DURATION);
+          finishFirstHistory.run();
+        },
+        () -> {
+          expectedRecords.removeLast();
+          appendToAllLogs();
+        });
+  }
+
+  /** Leaves c0 in the first history, and a0 and b0 in the second. */
+  void createFork(Runnable runFirstHistory, Runnable runSecondHistory) {
     killNodes(List.of("c0"));
     cluster.runFor(SETTLING_DURATION);
     killNodes(nodeIds);
@@ -104,21 +125,38 @@ abstract class RebuildFixture {
     MemoryDisk.Snapshot snapshotOfA = cluster.getNode("a0").getDisk().createSnapshot();
     MemoryDisk.Snapshot snapshotOfB = cluster.getNode("b0").getDisk().createSnapshot();
     startNodes(nodeIds);
-    appendToAllLogs("first-history");
-    cluster.runFor(SETTLING_DURATION);
-    finishFirstHistory.run();
+    runFirstHistory.run();
     killNodes(nodeIds);
     cluster.getNode("a0").getDisk().restoreSnapshot(snapshotOfA);
     cluster.getNode("b0").getDisk().restoreSnapshot(snapshotOfB);
     cluster.machines.replaceMetadata(backup);
     startNodes(List.of("a0", "b0"));
-    expectedRecords.removeLast();
-    appendToAllLogs();
+    runSecondHistory.run();
     startNodes(nodeIds);
     startNodes(nodeIds);
   }
 
+  /**
+   * Writes a committed segment to the stores of running nodes, which load it at their next start.
+   */
+  void storeSegment(List<String> holderIds, QuorumLogId id, List<String> payloads) {
+    Position end = new Position(id.epoch(), payloads.size());
+    for (String nodeId : holderIds) {
+      LogStore store = cluster.getNode(nodeId).getStore();
+      store.write(
+          store.createLog(id),
+          new ReplicaState(id.epoch(), ReplicaState.NO_OWNER, end, end, 0, false, new byte[0]),
+          RecordBatch.create(id, 0, payloads.stream().map(each -> each.getBytes(UTF_8)).toList()));
+    }
+    cluster.runFor(SETTLING_DURATION);
+  }
+
   List<String> readPayloads(String nodeId, QuorumLogId id) {
+    return readPayloads(nodeId, id, 0);
+  }
+
+  /** Returns the node's record at {@code index}, or an empty list. */
+  List<String> readPayloads(String nodeId, QuorumLogId id, long index) {
     SimulatedProcess process = cluster.createProcess("operator");
     var nodes =
         new NodePool(
@@ -127,7 +165,7 @@ abstract class RebuildFixture {
     nodes
         .getChannel(nodeId, TrafficClass.BULK)
         .request(
-            new Read(id, 0, 1, 1 << 10),
+            new Read(id, index, index + 1, 1 << 10),
             TIMEOUT,
             response -> payloads.complete(((Records) response).records().copyPayloads()));
     return waitForResult(payloads).stream()
@@ -249,13 +287,65 @@ abstract class RebuildFixture {
     }
   }
 
+  /** Returns a log whose metadata log is in {@code partition}. */
+  String findLog(int partition) {
+    return LOG_NAMES.stream()
+        .filter(
+            name -> cluster.getState().getMetadataLogId(LogName.of(name)).partition() == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** A new client places its segments in the partition of the first log that it opens. */
+  LogWriter openInPartition(PuffinClient client, int partition, String name) {
+    waitForResult(client.openWriter(findLog(partition)));
+    LogWriter writer = waitForResult(client.openWriter(name));
+    assertThat(waitForResult(client.describeLog(name)).segments().getLast().partition())
+        .isEqualTo(partition);
+    return writer;
+  }
+
+  long appendInPartition(int partition, String name, String payload) {
+    PuffinClient client = createClient();
+    LogWriter writer = openInPartition(client, partition, name);
+    long sequence = waitForResult(writer.appendRecord(payload.getBytes(UTF_8)));
+    client.close();
+    return sequence;
+  }
+
+  LogConsumer openConsumer(String logPrefix) {
+    return waitForResult(createClient().openConsumer("warehouse", logPrefix));
+  }
+
+  /** Polls until no page arrives. */
+  List<LogPage> pollPages(LogConsumer consumer) {
+    List<LogPage> pages = new ArrayList<>();
+    boolean hasPages = true;
+    while (hasPages) {
+      hasPages = pages.addAll(waitForResult(consumer.pollPages(SETTLING_DURATION)));
+    }
+    return pages;
+  }
+
+  static List<String> listPayloads(List<LogPage> pages) {
+    return pages.stream()
+        .flatMap(page -> page.records().stream())
+        .map(record -> new String(record.payload(), UTF_8))
+        .toList();
+  }
+
+  PuffinClient createClient() {
+    return createClient(cluster.createProcess("operator"));
+  }
+
+  private PuffinClient createClient(SimulatedProcess loop) {
+    return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
+        .build(loop, cluster.createNetwork(loop));
+  }
+
   <T> T runClient(Function<PuffinClient, CompletableFuture<T>> operation) {
     SimulatedProcess loop = cluster.createProcess("operator");
-    T result =
-        waitForResult(
-            operation.apply(
-                PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
-                    .build(loop, cluster.createNetwork(loop))));
+    T result = waitForResult(operation.apply(createClient(loop)));
     loop.pause();
     return result;
   }

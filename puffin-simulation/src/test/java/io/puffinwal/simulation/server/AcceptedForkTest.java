@@ -1,0 +1,150 @@
+package io.puffinwal.simulation.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.client.ConsumerNotFoundException;
+import io.puffinwal.client.LogConsumer;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.TrustDisks;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** R22: the records and cursors of two histories, after an operator has accepted their fork. */
+@Tag("slow")
+class AcceptedForkTest extends RebuildFixture {
+  /** A segment id of release 0.2.0, which two histories both assign. */
+  private static final QuorumLogId AMBIGUOUS_ID = new QuorumLogId(LogName.of("old"), 0, 1, 0);
+
+  /** The entry and the cursor of the first history survive, but its segment does not. */
+  @Test
+  void consumerReceivesRecordsBelowTheCursorOfALostHistory() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    createFork(
+        () -> {
+          appendInPartition(1, name, "first-history");
+          LogConsumer consumer = openConsumer(name);
+          waitForResult(consumer.commitPages(pollPages(consumer)));
+          consumer.close();
+          cluster.runFor(SETTLING_DURATION);
+          killNodes(List.of("a0", "b0"));
+          cluster.changeState(
+              state ->
+                  state.withPartitions(
+                      List.of(state.getMembership(0), state.getMembership(1).markLost(2))));
+          cluster.runFor(SETTLING_DURATION);
+        },
+        () -> {});
+    acceptFork();
+    cluster.waitUntilReady();
+
+    assertThat(appendInPartition(0, name, "after-fork")).isEqualTo(1);
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("after-fork");
+  }
+
+  @Test
+  void resolvedConflictStopsARunningConsumer() {
+    commitInTwoHistories(() -> {});
+    acceptFork();
+    resolveConflicts();
+    LogConsumer consumer = openConsumer(LOG_NAMES.getFirst());
+    waitForResult(consumer.commitPages(pollPages(consumer)));
+    cluster.changeState(
+        state ->
+            state.withPartitions(
+                state.partitions().stream().map(Membership::markConflict).toList()));
+
+    resolveConflicts();
+
+    assertThatThrownBy(() -> pollPages(consumer))
+        .hasCauseInstanceOf(ConsumerNotFoundException.class);
+    assertThat(listPayloads(pollPages(openConsumer(LOG_NAMES.getFirst()))))
+        .isEqualTo(expectedRecords);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void takeoversWithoutRecordsDoNotHideAConflict(int segmentPartition) {
+    startCluster(1, 1);
+    String name = findLog(0);
+    createFork(
+        () -> {
+          for (int count = 0; count < 10; count++) {
+            waitForResult(createClient().openWriter(name));
+            cluster.runFor(Duration.ofMillis(300));
+          }
+        },
+        () -> appendInPartition(segmentPartition, name, "second-history"));
+
+    acceptFork();
+
+    assertThat(cluster.getState().getMembership(0).hasConflict()).isTrue();
+    assertThat(cluster.getState().getMembership(1).hasConflict()).isFalse();
+    resolveConflicts();
+    var records = runClient(client -> client.openReader(name).readRecords(1, 2, 1 << 10));
+    assertThat(records)
+        .extracting(record -> new String(record.payload(), UTF_8))
+        .containsExactly("second-history");
+  }
+
+  @Test
+  void takeoversWithoutRecordsAreNoConflict() {
+    startCluster(1, 1);
+    Runnable openLogs = () -> LOG_NAMES.forEach(name -> runClient(each -> each.openWriter(name)));
+    createFork(
+        () -> {
+          for (int count = 0; count < 10; count++) {
+            openLogs.run();
+          }
+          storeSegment(List.of("c0"), AMBIGUOUS_ID, List.of("equal"));
+        },
+        () -> storeSegment(List.of("a0", "b0"), AMBIGUOUS_ID, List.of("equal", "later")));
+
+    acceptFork();
+
+    assertAllRecordsSurvive();
+  }
+
+  @Test
+  void replacesTheLosingRecordsOfAnAmbiguousSegment() {
+    startCluster(1, 1);
+    String padding = "x".repeat(100 << 10);
+    createFork(
+        () -> storeSegment(List.of("c0"), AMBIGUOUS_ID, List.of(padding, padding, "first-history")),
+        () ->
+            storeSegment(
+                List.of("a0", "b0"), AMBIGUOUS_ID, List.of(padding, padding, "second-history")));
+
+    acceptFork();
+
+    assertThat(cluster.getState().getMembership(0).hasConflict()).isTrue();
+    resolveConflicts();
+    for (String nodeId : nodeIds) {
+      assertThat(readPayloads(nodeId, AMBIGUOUS_ID, 2)).containsExactly("second-history");
+    }
+  }
+
+  private void acceptFork() {
+    acceptsFork = true;
+    assertThat(rebuildMetadata(false).nodeIdsByRivalHistory()).hasSize(2);
+    cluster.runFor(SETTLING_DURATION);
+    startNodes(nodeIds);
+  }
+
+  private void resolveConflicts() {
+    cluster.runFor(SETTLING_DURATION);
+    trustDisks(new TrustDisks(List.of("a0", "b0"), List.of(), List.of(), false));
+    startNodes(nodeIds);
+    cluster.waitUntilReady();
+    cluster.runFor(SETTLING_DURATION);
+  }
+}

@@ -1,0 +1,73 @@
+package io.puffinwal.simulation.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.LogConsumer;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.TrustDisks;
+import io.puffinwal.storage.disk.MemoryDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** R22: the segments that only the metadata on a given-up disk may list. */
+class GivenUpDiskTest extends RebuildFixture {
+  private static final QuorumLogId UNLISTED_ID = new QuorumLogId(LogName.of("log-0"), 0, 1, 7);
+  private static final Duration COLLECTION_DURATION = Duration.ofSeconds(30);
+
+  @Test
+  void keepsAnUnlistedSegmentUntilTheKeptCopyIsRemoved() {
+    startCluster(1, 1);
+    cluster.getNode("b0").setReportsKeptCopies(true);
+    killNodes(List.of("a0", "b0"));
+    startNodes(List.of("a0"));
+    declareGone("b0", "a0");
+    storeSegment(List.of("a0"), UNLISTED_ID, List.of("acknowledged"));
+    cluster.restartNode("a0");
+
+    cluster.runFor(COLLECTION_DURATION);
+    assertThat(readPayloads("a0", UNLISTED_ID, 0)).containsExactly("acknowledged");
+
+    startNodes(List.of("b0"));
+    cluster.runFor(COLLECTION_DURATION);
+    assertThat(cluster.getNode("b0").listKeptCopies()).hasSize(1);
+    assertThat(readPayloads("a0", UNLISTED_ID, 0)).containsExactly("acknowledged");
+
+    cluster.getNode("b0").setReportsKeptCopies(false);
+    cluster.runFor(COLLECTION_DURATION);
+    assertThat(nodeIds).allMatch(nodeId -> readPayloads(nodeId, UNLISTED_ID, 0).isEmpty());
+  }
+
+  /** The statement about the restored disk is false, so a record below the cursor is lost. */
+  @Test
+  @ExpectedToFail(
+      value = "A cursor survives the loss of its records, unless a fork or a conflict was resolved",
+      withExceptions = AssertionError.class)
+  void consumerReceivesTheRecordThatReplacesALostOne() {
+    startCluster(1, 2);
+    String name = findLog(0);
+    List<String> holderIds =
+        cluster.getState().getMembership(1).members().stream().map(Member::nodeId).toList();
+    LogWriter writer = openInPartition(createClient(), 1, name);
+    LogConsumer consumer = openConsumer(name);
+    cluster.runFor(SETTLING_DURATION);
+    Runnable endOutage = cluster.metadata.addOutage(_ -> true);
+    cluster.killNode(holderIds.get(1));
+    MemoryDisk.Snapshot snapshot = cluster.getNode(holderIds.get(0)).getDisk().createSnapshot();
+    waitForResult(writer.appendRecord("lost".getBytes(UTF_8)));
+    waitForResult(consumer.commitPages(pollPages(consumer)));
+    killNodes(holderIds);
+    cluster.getNode(holderIds.get(0)).getDisk().restoreSnapshot(snapshot);
+    endOutage.run();
+    startNodes(holderIds.subList(0, 2));
+    trustDisks(new TrustDisks(holderIds.subList(0, 2), holderIds.subList(2, 3), List.of(), false));
+    assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
+  }
+}
