@@ -76,6 +76,8 @@ class AcceptedForkTest extends RebuildFixture {
   void takeoversWithoutRecordsDoNotHideAConflict(int segmentPartition) {
     startCluster(1, 1);
     String name = findLog(0);
+    // Otherwise the histories close the first segment in different epochs, which is a conflict.
+    runClient(client -> client.openWriter(name));
     createFork(
         () -> {
           for (int count = 0; count < 10; count++) {
