@@ -11,6 +11,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client whose endpoints belong to two clusters. */
 @Timeout(120)
@@ -84,6 +85,38 @@ final class ClusterIdentityTest {
                 .build()) {
       assertThatThrownBy(client.openWriter("log")::join)
           .hasCauseInstanceOf(UnavailableException.class);
+    }
+  }
+
+  @Test
+  void connectsIfTheOtherEndpointsAreRetiredAndOnePerZoneRemains() throws IOException {
+    assertThat(openWithThreeUnreachableEndpoints(cluster)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cluster that is down cannot be distinguished from retired addresses",
+      withExceptions = AssertionError.class)
+  void usesNoOtherClusterWhoseEndpointsAreAllListed() throws IOException {
+    assertThat(openWithThreeUnreachableEndpoints(otherCluster)).isFalse();
+  }
+
+  private static boolean openWithThreeUnreachableEndpoints(StubCluster target) throws IOException {
+    try (Socket first = bindRefusingSocket();
+        Socket second = bindRefusingSocket();
+        Socket third = bindRefusingSocket();
+        PuffinClient client =
+            createBuilder(
+                    first,
+                    String.join(
+                        ",",
+                        "127.0.0.1:" + second.getLocalPort(),
+                        "127.0.0.1:" + third.getLocalPort(),
+                        target.getAddress("a"),
+                        target.getAddress("b"),
+                        target.getAddress("c")))
+                .build()) {
+      return client.openWriter("log").handle((writer, failure) -> failure == null).join();
     }
   }
 

@@ -27,9 +27,9 @@ import java.util.stream.Collectors;
  * node is reachable. Asks one more endpoint after each failure and at each tick. Not thread-safe.
  *
  * <p>While the cluster id is unknown, it asks all endpoints at once and refuses if two belong to
- * different clusters. It accepts a state only if a majority of the endpoints has sent one or is a
- * node address in it, because the others may belong to the intended cluster. It waits briefly for
- * the rest.
+ * different clusters. An endpoint confirms a state if it has sent one or is a node address in it. A
+ * majority suffices after a brief wait for the others. Once all others have failed, one endpoint
+ * per zone suffices too, because a list may keep the addresses of replaced nodes.
  */
 public final class EndpointProbe {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -149,7 +149,12 @@ public final class EndpointProbe {
     boolean hasMajority = 2 * unconfirmed.size() < channels.size();
     boolean haveAllFailed = failures.keySet().containsAll(unconfirmed);
     boolean hasWaited = ticksSinceFirstState >= CONFIRMATION_WAIT_TICKS;
-    if (isClusterKnown || (hasMajority && (hasWaited || haveAllFailed))) {
+    // The wait exceeds a channel's backoff, so each failed endpoint has been tried again.
+    boolean hasCompleteList =
+        hasWaited
+            && haveAllFailed
+            && channels.size() - unconfirmed.size() >= getNewestState().zones().size();
+    if (isClusterKnown || hasCompleteList || (hasMajority && (hasWaited || haveAllFailed))) {
       onState.accept(getNewestState());
     }
   }
