@@ -17,4 +17,7 @@ Found by an independent tester (a model), operator part. Release 0.2.0 had no li
 
 **Cost.** Each write of the cluster state is encoded once more. In an upgrade from 0.1 or 0.2, the other nodes wait until one member of partition 0 has started. The append path is unchanged.
 
+**On real processes,** a cluster that 0.3.0 had stopped served its logs again on this release, and accepted 36 drops. ZooKeeper then ran out of its heap of 256 MiB, probably because it keeps its last 500 writes, each of 1 MB.
+One node of that size had exited for lack of memory before; that was not traced. The recovery was not run to its end with larger heaps.
+
 **Rejected.** `node check` cannot count the registrations, because a running node locks its directory. Compression only moves the limit, and nodes and clients of 0.3.0 could not read it.

@@ -50,6 +50,9 @@ on the old logic, and none on the new.
 The wider faults found one more bug, in seed 72000755. A merge applied every loss that any history had declared, even an old backup's, whose node had since rejoined. With a real loss in another zone, the partition
 stopped with `STATE_LOST`. A loss is now skipped if the node's present disk holds a later join (`HistoryMergerTest`).
 
+They also found two mistakes in the fix itself. A corrupt answer with a huge promise overflowed the version and stopped the node. And the command and the automatic rebuild took the promises from each other
+for 90 s (seed 1789), because each waited 5 s for a dead address in the middle of its round. That round now asks only the addresses that have just answered.
+
 ## Cost
 
 - An automatic rebuild takes a second round of queries, and one write to each node's disk. The append path is unchanged.

@@ -45,6 +45,7 @@ public final class MetadataRebuild {
   private final boolean acceptsUnreachable;
   private final Message query;
   private final Set<String> queriedAddresses = new HashSet<>();
+  private final List<String> answeredAddresses = new ArrayList<>();
   private final SortedMap<String, RebuildPlanner.NodeCopy> copyByNodeId = new TreeMap<>();
   private final SortedMap<String, String> failureByAddress = new TreeMap<>();
   private final List<RebuildPlanner.NodeCopy> allCopies = new ArrayList<>();
@@ -106,17 +107,38 @@ public final class MetadataRebuild {
    * Follows any wait for a confirmation, so that no node promises a rebuild that is not needed.
    */
   public CompletableFuture<MetadataRebuild> refreshPlan() {
-    return repeatQueries(new GetNodeMetadata(), this::hasSamePreview);
+    return repeatQueries(
+        new MetadataRebuild(
+            loop, network, metadataStore, endpoints, acceptsUnreachable, new GetNodeMetadata()),
+        this::hasSamePreview);
   }
 
   boolean hasSamePreview(MetadataRebuild other) {
     return getPlan().hasSamePreview(other.getPlan());
   }
 
+  /**
+   * Asks exactly the nodes that have answered, at once. While it waited for another address, a
+   * concurrent rebuild could take some of the promises, and each could then fail the other forever.
+   */
+  private MetadataRebuild createPromiseRound(long version) {
+    var round =
+        new MetadataRebuild(
+            loop,
+            network,
+            metadataStore,
+            answeredAddresses,
+            acceptsUnreachable,
+            new PrepareRebuild(version));
+    round.queriedAddresses.addAll(queriedAddresses);
+    answeredAddresses.forEach(round.queriedAddresses::remove);
+    round.failureByAddress.putAll(failureByAddress);
+    return round;
+  }
+
   private CompletableFuture<MetadataRebuild> repeatQueries(
-      Message newQuery, Predicate<MetadataRebuild> isApproved) {
-    return new MetadataRebuild(
-            loop, network, metadataStore, endpoints, acceptsUnreachable, newQuery)
+      MetadataRebuild round, Predicate<MetadataRebuild> isApproved) {
+    return round
         .collectCopies()
         .thenApply(
             current -> {
@@ -155,7 +177,7 @@ public final class MetadataRebuild {
    * @param acceptsFork false to throw unless {@link RebuildPlan#requireSingleCommitHistory} passes
    */
   public CompletableFuture<@Nullable Void> apply(boolean acceptsFork) {
-    // A plan that accepts no loss needs no approval, so more nodes may answer than before.
+    // A plan that accepts no loss needs no approval, so the answers may differ from the preview.
     return applyIfApproved(
         acceptsFork,
         acceptsFork || acceptsUnreachable
@@ -175,7 +197,7 @@ public final class MetadataRebuild {
     // Concurrent rebuilds thus have different versions, and a node promises only one of them.
     long version =
         getPlan().state().version() + loop.getRandom().nextLong(RebuildPromise.MIN_VERSION_GAP);
-    return repeatQueries(new PrepareRebuild(version), isApproved)
+    return repeatQueries(createPromiseRound(version), isApproved)
         .thenCompose(
             current -> {
               plan = current.plan;
@@ -311,6 +333,7 @@ public final class MetadataRebuild {
             stored,
             metadata.promisedVersion());
     allCopies.add(copy);
+    answeredAddresses.add(address);
     copyByNodeId.merge(metadata.nodeId(), copy, RebuildPlanner.NodeCopy::selectLater);
     return stored == null
         ? List.of()

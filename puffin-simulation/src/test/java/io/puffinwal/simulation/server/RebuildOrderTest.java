@@ -121,6 +121,19 @@ class RebuildOrderTest extends RebuildFixture {
     assertAllRecordsSurvive();
   }
 
+  /** Two rebuilds that wait between their promises can take them from each other forever. */
+  @Test
+  void collectsPromisesWithoutWaitingForSilentAddress() {
+    startCluster(1, 1);
+    cluster.getNode("c0").losePower();
+    cluster.machines.replaceMetadata(Map.of());
+
+    var completion = prepareRebuild(false, Duration.ZERO).apply(false);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(completion).isCompleted();
+  }
+
   @Test
   void refusesRebuildWithoutAdminRight() {
     cluster =
