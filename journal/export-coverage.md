@@ -12,13 +12,16 @@ It counted a majority of members. That proves completeness only if every directo
 
 ## Fix
 
-The export applies R21 as after a restart of every node, with the nodes' own code: each quorum of the commit set needs all its directories. One that is given, but damaged or provably old, counts as the faulty minority.
+The export applies R21 as after a restart of every node, with the nodes' own code: each quorum of the commit set needs all its directories.
+
+The first version counted a directory that is given, but damaged, as the faulty minority, as a join does. A second independent tester (a model) combined it with an older copy, and got exit code 0 with 100 of 200 records.
+The export promises more than a join, so such a directory now counts as missing.
 
 Counting a majority of the commit set would have passed both testers' cases, but not a copy that was taken before the controller noticed the other node's failure.
 
 ## Cost
 
-Two of three directories now give exit code 1, with the same records and the name of the third node. They cannot prove more.
+Two intact directories of three now give exit code 1, with the same records and the name of the third node. They cannot prove more.
 
 ## No fix exists for older copies of all directories
 
@@ -27,4 +30,4 @@ Copies of all directories from time T are, byte for byte, the directories of a c
 
 ## Test
 
-`CrashedClusterExportTest.reportsThatAMajorityMayIncludeAnOlderCopy` fails without the fix. `ExportIT` now expects the message to name both missing nodes.
+`CrashedClusterExportTest.reportsThatAMajorityMayIncludeAnOlderCopy` and `reportsThatADamagedDirectoryMayHaveHeldWhatAnOlderCopyLacks` fail without the fix. `ExportIT` now expects the message to name both missing nodes, and exit code 1 with a damaged directory.

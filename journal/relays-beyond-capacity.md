@@ -17,6 +17,8 @@ the writer's retry was acknowledged as a duplicate, and the writer sent its next
 - A relay for which a reader waits still uses the reserve, because a full node must serve reads. The node then refuses the writer's repetition of those records for as long as it refuses live ones.
   The append stays pending, so the writer sends no further window. A refusal is always safe: it only withholds an acknowledgement.
 
+The first version counted only queries as waiting readers. An independent tester (a model) showed that a tail then missed an acknowledged record whose only relay path was a full node. A subscriber at either end now counts too.
+
 Accepting one relay per segment was rejected. With a zone down, the next reader would have waited until space was freed.
 
 ## Cost
@@ -25,4 +27,4 @@ A record that a reader has made commit on full nodes is acknowledged only when s
 
 ## Tests
 
-`FullMajorityScenarioTest`. Both of its tests fail without the fix.
+`FullMajorityScenarioTest`. Each of its tests fails without its part of the fix.

@@ -13,11 +13,14 @@ That is true, but it does not matter: dropping an acknowledged transaction rolls
 
 ## Fix
 
-The start scans the two newest logs, which are all that one sync can cover. It cuts a log at its first invalid transaction, drops a later log, and keeps a copy of each as `torn-log.N`.
+The start scans the two newest logs, which are all that one sync can cover. It cuts a log at its first invalid transaction, and keeps a copy as `torn-log.N`.
 A log whose first sector is missing is treated likewise: its first transaction can be as large. A wrong header in a sector that has data still stops the start, because no power loss leaves that.
+
+The first version also dropped the log after a torn one, to avoid a gap. An independent tester (a model) showed that this loses acknowledged writes: a server of 0.3.0 may have tolerated a partial transaction, restarted and
+written that later log. It is now kept, as ZooKeeper keeps it after a partial transaction.
 
 `FileTxnLog.truncate` was considered. It needs a valid transaction to end at, and its iterator throws the same exception for a wrong checksum as for a read error, which must drop nothing.
 
 ## Test
 
-`TransactionLogRepairTest.dropsTransactionsFromTheOneThatLacksAPage` and `dropsTheLogThatFollowsATornOne`, which read the result with ZooKeeper's own iterator. Both fail without the fix.
+`TransactionLogRepairTest.dropsTransactionsFromTheOneThatLacksAPage` and `keepsTheLogThatFollowsATornOne`, which read the result with ZooKeeper's own iterator. Both fail without the fix.

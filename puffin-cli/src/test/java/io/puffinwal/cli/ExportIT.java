@@ -49,9 +49,9 @@ class ExportIT {
     partial.assertExitCode(1);
     assertThat(partial.stderr()).contains("may be missing", "directories of nodeIds=[b1, c1]");
 
-    // Two intact directories replace the third.
+    // Two intact directories supply the records, but cannot prove that neither is an older copy.
     Files.write(Path.of(dataDirectories.getFirst(), "journal-000000000000"), new byte[5000]);
-    var repaired = runner.runSuccessfully(command);
+    var repaired = runner.runCommand(command).assertExitCode(1);
     assertThat(repaired.stdout().lines()).hasSize(3);
     assertThat(repaired.stderr()).contains("warning: " + dataDirectories.getFirst());
   }

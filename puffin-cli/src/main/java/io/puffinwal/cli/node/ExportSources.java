@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Judges by their copies of the cluster state whether directories suffice for an export. */
@@ -116,15 +115,12 @@ final class ExportSources {
 
   /**
    * R21, as after a restart of every node: a disk proves nothing about its own age, so each quorum
-   * of the commit set needs all its directories. One that is damaged or provably old counts as
-   * lost.
+   * of the commit set needs all its directories, intact and from the node's last start.
    */
   private List<String> listMissingNodes(Membership stored, ClusterState state) {
     Membership membership = stored.isInitialized() ? stored : stored.includeLastVoters();
     for (CommitSet.Entry entry : membership.commitSet().entries()) {
-      boolean isLost =
-          hasDirectory(entry.nodeId(), _ -> true) && !hasCurrentDirectory(entry.nodeId(), state);
-      membership = membership.restartNode(entry.zoneIndex(), entry.nodeId(), isLost);
+      membership = membership.restartNode(entry.zoneIndex(), entry.nodeId(), /* isLost= */ false);
     }
     return membership.listUncoveredNodes(nodeId -> hasCurrentDirectory(nodeId, state)).stream()
         .filter(nodeId -> stored.isLostMember(nodeId) || !hasCurrentDirectory(nodeId, state))
@@ -132,12 +128,8 @@ final class ExportSources {
   }
 
   private boolean hasCurrentDirectory(String nodeId, ClusterState state) {
-    return hasDirectory(nodeId, store -> isCurrent(store, state));
-  }
-
-  private boolean hasDirectory(String nodeId, Predicate<OfflineStore> filter) {
     return stores.values().stream()
-        .anyMatch(store -> store.getNodeId().equals(nodeId) && filter.test(store));
+        .anyMatch(store -> store.getNodeId().equals(nodeId) && isCurrent(store, state));
   }
 
   private static boolean isCurrent(OfflineStore store, ClusterState state) {

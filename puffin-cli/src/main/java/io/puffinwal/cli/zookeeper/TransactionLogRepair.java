@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.Adler32;
@@ -61,17 +60,11 @@ final class TransactionLogRepair {
    *     explains
    */
   static void repairLogs(Path logDirectory) throws IOException {
-    List<Path> laterLogs = new ArrayList<>();
     int scannedCount = 0;
     for (File log :
         List.of(FileTxnLog.getLogFiles(logDirectory.toFile().listFiles(), 0)).reversed()) {
       LogScan scan = scanLog(log.toPath());
       if (scan.isTorn) {
-        // The later transactions would follow a gap.
-        for (Path laterLog : laterLogs) {
-          dropTransactions(laterLog, HEADER_BYTES);
-        }
-        laterLogs.clear();
         dropTransactions(log.toPath(), scan.validBytes);
       } else if (scan.validBytes == HEADER_BYTES) {
         Files.delete(log.toPath());
@@ -81,9 +74,6 @@ final class TransactionLogRepair {
       }
       if (++scannedCount == MAX_UNSYNCED_LOG_COUNT) {
         return;
-      }
-      if (scan.validBytes > HEADER_BYTES) {
-        laterLogs.add(log.toPath());
       }
     }
   }

@@ -149,6 +149,24 @@ class CrashedClusterExportTest {
   }
 
   @Test
+  void reportsThatADamagedDirectoryMayHaveHeldWhatAnOlderCopyLacks() throws IOException {
+    startCluster(1, 1);
+    appendRecords(1);
+    List<SimulatedNode> nodes = cluster.listNodes();
+    nodes.get(1).losePower();
+    Map<String, MemoryDisk.Snapshot> disks = snapshotDisks(nodes.subList(0, 2));
+    appendRecords(1);
+    MemoryDisk damagedDisk = nodes.get(2).getDisk();
+    nodes.get(2).losePower();
+    damagedDisk.listFiles().stream()
+        .filter(name -> name.startsWith("journal-"))
+        .forEach(name -> damagedDisk.truncateFile(name, 0));
+    disks.putAll(snapshotDisks(nodes.subList(2, 3)));
+
+    assertThat(exportDisks(disks).problems).isNotEmpty();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Older copies of all directories equal those of a cluster that stopped then",
       withExceptions = AssertionError.class)

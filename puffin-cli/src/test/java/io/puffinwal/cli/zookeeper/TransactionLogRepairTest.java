@@ -80,15 +80,15 @@ class TransactionLogRepairTest {
     assertThat(committedLog).hasBinaryContent(committedBytes);
   }
 
+  /** A server may have restarted after the torn write, and acknowledged the later transactions. */
   @Test
-  void dropsTheLogThatFollowsATornOne() throws IOException {
+  void keepsTheLogThatFollowsATornOne() throws IOException {
     erasePage(writeLargeTransactions(0x10, 2), 3);
-    writeLargeTransactions(0x12, 1);
+    writeLargeTransactions(0x11, 1);
 
     TransactionLogRepair.repairLogs(directory);
 
-    assertThat(readZxids()).containsExactly(ZXID, 0x10);
-    assertThat(directory.resolve("torn-log.12")).exists();
+    assertThat(readZxids()).containsExactly(ZXID, 0x10, 0x11);
   }
 
   @Test

@@ -163,7 +163,7 @@ final class TailCompleter {
         && (stalled == null
             || !new BlockedTail(replica.getState(), replica.getPartition().getGeneration())
                 .equals(stalled.blocked))) {
-      completeTail(replica, /* isOptional= */ true);
+      completeTail(replica, /* isOptional= */ !replica.isObserved());
     }
   }
 

@@ -112,7 +112,8 @@ public final class Replica {
     }
   }
 
-  boolean isObserved() {
+  /** Returns true if a subscriber waits for this replica's commit position. */
+  public boolean isObserved() {
     return progressListener != null;
   }
 

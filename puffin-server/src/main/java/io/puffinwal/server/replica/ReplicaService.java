@@ -121,7 +121,7 @@ public final class ReplicaService {
         requestId,
         marker,
         request.holderNodeId(),
-        /* isLive= */ false,
+        /* isOptional= */ false,
         () -> table.checkAdmission(marker.id(), marker.confirmedTombstoneGeneration()));
   }
 
@@ -134,7 +134,7 @@ public final class ReplicaService {
       long requestId,
       Append append,
       String holderNodeId,
-      boolean isLive,
+      boolean isOptional,
       Supplier<Result> admission) {
     Result result = admission.get();
     AppendResponse response =
@@ -143,8 +143,9 @@ public final class ReplicaService {
             result == Result.OK ? table.findReplica(append.id()) : null,
             append,
             result,
-            isLive);
+            isOptional);
     Replica replica = table.findReplica(append.id());
+    boolean isLive = isOptional && (replica == null || !replica.isObserved());
     if (response.result() != Result.GAP
         || append.records().count() > 0
         || (isLive

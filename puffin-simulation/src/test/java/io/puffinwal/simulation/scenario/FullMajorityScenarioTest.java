@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.workload.RecordStream;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
@@ -51,6 +52,29 @@ class FullMajorityScenarioTest extends Scenario {
     assertThat(writer.getLastRefusal()).isInstanceOf(StorageFullException.class);
     addSpace();
     waitUntil(() -> writer.getPendingCount() == 0);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void tailAtTheHolderReceivesARecordThatNeedsARelay() {
+    assertTailReceivesRelayedRecord(ZONE_A);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void tailAtAFullNodeReceivesARecordThatNeedsARelay() {
+    assertTailReceivesRelayedRecord(ZONE_B);
+  }
+
+  private void assertTailReceivesRelayedRecord(int zoneIndex) {
+    SimulatedWriter writer = fillZonesBAndC();
+    RecordStream tail = cluster.startClient(zoneIndex, _ -> {}).tailRecords(log, 0);
+    waitUntil(() -> tail.getNextSequence() == 1);
+    runMillis(1000);
+
+    sendRecords(writer, 1);
+    runMillis(10);
+    killClient(writer.getClient());
+
+    waitUntil(() -> tail.getNextSequence() == 2);
   }
 
   private SimulatedWriter fillZonesBAndC() {
