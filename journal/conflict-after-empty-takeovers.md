@@ -15,7 +15,8 @@ Two entries were compared only in the segments that both still list. Empty and t
 - Entries are also compared in their epoch ranges, which outlast the segments and are final (R13): the same sequences, and the same opening where both record one.
   Epoch 0 is exempt, because an import's first sequence is not final.
 - An entry does not show the records of its open segment. After an accepted fork, a join that would replace an entry therefore first reads that segment's partition, as a joiner does (`OpenSegmentCheck`).
-  A commit position beyond what the later entry accounts for is a conflict.
+  A commit position, or a position that a quorum has acknowledged, beyond what the later entry accounts for is a conflict. At first the joiner did not count its own acknowledgement, so one
+  node replaced its entry while another reported the conflict.
 
 The second check does not run in other joins. Within one history, a stale minority can commit the remains of a deleted segment after its tombstones have expired (R15), which would stop a healthy partition.
 The first idea, to consult the comparing node's own replica of the segment, has that flaw, and misses segments on other nodes.

@@ -1,7 +1,6 @@
 package io.puffinwal.server.join;
 
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.CommitSet;
@@ -110,23 +109,18 @@ final class JoinSource {
       ReplicaState own,
       List<JoinSource> sources) {
     ReplicaState merged = own;
+    CommitTracker tracker = new CommitTracker(membership.members().size(), id);
     for (JoinSource source : sources) {
       ReplicaState sourceState = source.states.getOrDefault(id, ReplicaState.EMPTY);
       if (!table.checkConsistency(id, merged, sourceState) && id.isMetadataLog()) {
         return null;
       }
       merged = ReplicaRules.mergeSources(merged, sourceState);
+      source.recordAcknowledgement(id, membership, tracker);
     }
     // Commit notices lag, so most tails are committed although no source knows it. Proving that
     // here leaves them to background repair, and the join fetches only records still in flight.
-    return ReplicaRules.applyCommit(id, merged, computeCommit(membership, id, sources));
-  }
-
-  /** Returns the position of {@code id} that a quorum of {@code sources} has acknowledged (R5). */
-  static Position computeCommit(Membership membership, QuorumLogId id, List<JoinSource> sources) {
-    CommitTracker tracker = new CommitTracker(membership.members().size(), id);
-    sources.forEach(source -> source.recordAcknowledgement(id, membership, tracker));
-    return tracker.computeCommit(membership);
+    return ReplicaRules.applyCommit(id, merged, tracker.computeCommit(membership));
   }
 
   /** Records what the source has acknowledged of {@code id} (R5), as it would tell a reader. */

@@ -155,8 +155,18 @@ final class OpenSegmentCheck {
 
   /** A tombstone of the other history would override the states, so each one counts by itself. */
   private long computeCommitEnd(Partition partition, QuorumLogId id, List<JoinSource> sources) {
-    long provenEnd = JoinSource.computeCommit(partition.getMembership(), id, sources).end();
-    return listStates(partition, id, sources).stream()
+    List<ReplicaState> states = listStates(partition, id, sources);
+    // R5: commit positions are not durable, but what a quorum has acknowledged is committed.
+    long provenEnd =
+        states.stream()
+            .filter(
+                state -> state.isPositionAcknowledged() && state.position().epoch() == id.epoch())
+            .map(state -> state.position().end())
+            .sorted(Comparator.reverseOrder())
+            .skip(partition.getMembership().getQuorumSize() - 1)
+            .findFirst()
+            .orElse(0L);
+    return states.stream()
         .filter(state -> !state.isDeleted())
         .mapToLong(state -> state.commit().end())
         .reduce(provenEnd, Math::max);

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogConsumer;
+import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.TrustDisks;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -80,8 +82,12 @@ class AcceptedForkTest extends RebuildFixture {
     runClient(client -> client.openWriter(name));
     createFork(
         () -> {
-          for (int count = 0; count < 10; count++) {
-            waitForResult(createClient().openWriter(name));
+          // Without a0, each open needs a marker (R9), so its deletions precede its entry.
+          killNodes(List.of("a0"));
+          PuffinClient client = createClient();
+          for (int count = 0; count < 10 || listsEarlyEmptySegment(name); count++) {
+            assertThat(count).isLessThan(200);
+            waitForResult(client.openWriter(name));
             cluster.runFor(Duration.ofMillis(300));
           }
         },
@@ -133,6 +139,16 @@ class AcceptedForkTest extends RebuildFixture {
     for (String nodeId : nodeIds) {
       assertThat(readPayloads(nodeId, AMBIGUOUS_ID, 2)).containsExactly("second-history");
     }
+  }
+
+  /** The second history ends in epoch 4 at the latest. */
+  private boolean listsEarlyEmptySegment(String name) {
+    QuorumLogId id = cluster.getState().getMetadataLogId(LogName.of(name));
+    return cluster.getNode("c0").getStore().listLogs().stream()
+        .filter(log -> log.getId().equals(id))
+        .flatMap(
+            log -> MetadataEntryCodec.decode(log.getState().copyEntryPayload()).segments().stream())
+        .anyMatch(segment -> segment.epoch() > 1 && segment.epoch() <= 4);
   }
 
   private void acceptFork() {
