@@ -106,7 +106,7 @@ class RollingUpgradeIT extends CommandClusterFixture {
     assertThat(runner.runCommand("node start --config cluster/a1.yaml").assertExitCode(1).stderr())
         .contains("Data directory", "is at feature level 5");
     assertThat(runner.runCommand("log list --timeout 3s").assertExitCode(1).stderr())
-        .contains("clientVersions=3-3 nodeVersion=4");
+        .contains("clientVersions=3-3 nodeVersion=5");
     runner.setPreferredClasses(newRelease);
     runner.startCluster("--tls");
     runner.runSuccessfully("cluster health --wait 2m");

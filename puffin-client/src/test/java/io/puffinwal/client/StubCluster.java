@@ -15,6 +15,7 @@ import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.FrameAck;
+import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
@@ -31,8 +32,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -152,6 +155,9 @@ final class StubCluster implements AutoCloseable {
   private record Slot(long streamId, int slot) {}
 
   private final class StubSession implements ConnectionListener {
+    /** A slow open reads the clocks again. Other queries stay unanswered. */
+    private final Set<QuorumLogId> openingIds = new HashSet<>();
+
     private final String nodeId;
     private final Connection connection;
     private final Map<Slot, QuorumLogId> idBySlot = new HashMap<>();
@@ -229,7 +235,11 @@ final class StubCluster implements AutoCloseable {
     }
 
     private Message createResponse(Message request) {
+      if (request instanceof GetStatus query && openingIds.contains(query.id())) {
+        return new StatusResponse(Result.OK, 1, 1, 0, ReplicaState.EMPTY, Position.ZERO, 0, 0, "");
+      }
       if (request instanceof Append append) {
+        openingIds.remove(append.id());
         Rules rules = selectRules(append.id(), append.epoch());
         Result result = rules.appendRule.apply(append);
         Position position = new Position(append.epoch(), append.records().getEndIndex());
@@ -243,6 +253,7 @@ final class StubCluster implements AutoCloseable {
                 false));
       }
       if (request instanceof Seal seal) {
+        openingIds.add(seal.id());
         ReplicaState promised = ReplicaState.EMPTY.withPromise(seal.epoch(), seal.ownerId());
         return selectRules(seal.id(), seal.epoch())
             .responseFilter
