@@ -39,10 +39,10 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | Entry | Date | Result | Status |
 |---|---|---|---|
 | [consumers](consumers.md) | 2027-01-08 | Owners held records for consumers, whose registrations and cursors were registers in quorum logs | Superseded by [consumer-holds](consumer-holds.md) |
-| [consumer-holds](consumer-holds.md) | 2027-01-08 | Nodes decide what to release. Beside 50 stopped consumers, append p99 fell from over 100 ms to 5 ms; commits became slower | Holds |
+| [consumer-holds](consumer-holds.md) | 2027-01-08 | Nodes decide what to release. Beside 50 stopped consumers, append p99 fell from over 100 ms to 5 ms; commits became slower | Partly superseded by [format-2-cursor-migration](format-2-cursor-migration.md) |
 | [consumer-delivery](consumer-delivery.md) | 2027-01-08 | Delivery of 300,000 records/s to one consumer saturates a node's loop, and misses its 10 ms target | Superseded by [frame-pushes](frame-pushes.md) |
 | [frame-pushes](frame-pushes.md) | 2027-01-08 | Nodes push records from the frame that commits. The median delivery to a consumer of 10,000 logs fell from 600 ms to 4 ms; catching up is still slow | Holds |
-| [consumer-cap](consumer-cap.md) | 2027-01-08 | An optional cap expires a consumer that holds too much of a node, and its opens fail until it is dropped | Holds |
+| [consumer-cap](consumer-cap.md) | 2027-01-08 | An optional cap expires a consumer that holds too much of a node, and its opens fail until it is dropped | Partly superseded by [cap-mean-record-size](cap-mean-record-size.md) |
 
 ## Membership and the metadata store
 
@@ -53,7 +53,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [state-spread](state-spread.md) | 2027-01-08 | A node fetches a new state from a peer, so a silent ZooKeeper server stops no commit | Partly superseded by [cluster-size](cluster-size.md) |
 | [disk-identity](disk-identity.md) | 2027-01-06 | Every start vacates the node's voters and compares its disk with a mark in ZooKeeper | Holds |
 | [commit-set](commit-set.md) | 2027-01-08 | A join needs sufficient sources, and no timeout relaxes that | Partly superseded by [standbys](standbys.md) |
-| [standbys](standbys.md) | 2027-01-08 | Standbys and witnesses close a loss after two zone outages, and let a node be replaced while a zone is down | Holds |
+| [standbys](standbys.md) | 2027-01-08 | Standbys and witnesses close a loss after two zone outages, and let a node be replaced while a zone is down | Partly superseded by [vacant-zone-standbys](vacant-zone-standbys.md) |
 | [unreadable-tails](unreadable-tails.md) | 2027-01-08 | A join must wait for an unreadable tail, and health names the disk | Holds |
 | [metadata-rollback](metadata-rollback.md) | 2027-01-08 | Nodes accept only cluster states that descend from their own, so ZooKeeper's data may be lost | Partly superseded by [standbys](standbys.md), [kept-histories](kept-histories.md) and [in-process-restart](in-process-restart.md) |
 | [kept-histories](kept-histories.md) | 2027-01-08 | A node copies a disk that an operator has given up before it changes it | Partly superseded by [unique-segment-ids](unique-segment-ids.md) |
@@ -67,7 +67,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [zookeeper-snapshots](zookeeper-snapshots.md) | 2027-01-06 | ZooKeeper's snapshots must be synced, or its servers do not start after a power loss | Holds |
 | [zookeeper-operation](zookeeper-operation.md) | 2027-01-08 | ZooKeeper servers survive a zero-filled log, and have access control and monitoring | Partly superseded by [znode-acls](znode-acls.md) |
 | [znode-acls](znode-acls.md) | 2027-01-08 | ACLs are restored after a backup, and work with any digest algorithm | Holds |
-| [rebuild-promise](rebuild-promise.md) | 2027-01-09 | A rebuild could undo a state that a node accepted after its answer. Nodes now promise to accept none | Holds |
+| [rebuild-promise](rebuild-promise.md) | 2027-01-09 | A rebuild could undo a state that a node accepted after its answer. Nodes now promise to accept none | Superseded by [rebuild-descent-and-order](rebuild-descent-and-order.md) |
 
 ## The append path
 
@@ -141,7 +141,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [storage-faults](storage-faults.md) | 2027-01-08 | Read errors, batches of an earlier start and missing files no longer lose records | Partly superseded by [verification-evidence](verification-evidence.md) |
 | [verification-evidence](verification-evidence.md) | 2027-01-08 | A checkpoint holds a stamp of each verified file, so health cannot pass on a damaged copy | Holds |
 | [full-volume-and-damaged-files](full-volume-and-damaged-files.md) | 2027-01-08 | A node starts on a full volume and on damaged files, and refuses mounts without syncs | Holds |
-| [export](export.md) | 2027-01-08 | An export succeeds only if its directories prove it complete and consistent. An import keeps the sequences | Holds |
+| [export](export.md) | 2027-01-08 | An export succeeds only if its directories prove it complete and consistent. An import keeps the sequences | Partly superseded by [export-coverage](export-coverage.md) |
 
 ## Reads and repair
 
@@ -165,7 +165,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [process-budget](process-budget.md) | 2027-01-08 | Memory, descriptors and connections have one budget per node, so one client cannot stop two zones | Holds |
 | [replica-limit](replica-limit.md) | 2027-01-08 | Every replica counts against the heap, and long logs are refused first. A day's takeovers fit in 1 GiB with a zone down | Holds |
 | [retention-limits](retention-limits.md) | 2027-01-08 | Logs have size limits, `log top` names the largest, and access rules are reloaded | Partly superseded by [truncated-configuration](truncated-configuration.md) |
-| [truncated-configuration](truncated-configuration.md) | 2027-01-08 | A node refuses a configuration whose ambiguous end would remove a restriction | Holds |
+| [truncated-configuration](truncated-configuration.md) | 2027-01-08 | A node refuses a configuration whose ambiguous end would remove a restriction | Partly superseded by [ignored-revocation](ignored-revocation.md) |
 | [tls](tls.md) | 2027-01-06 | Mutual TLS separates nodes from applications, and reached 76 to 81% of the plaintext rate | Partly superseded by [certificate-validation](certificate-validation.md) and [retention-limits](retention-limits.md) |
 | [certificate-validation](certificate-validation.md) | 2027-01-08 | A process adopts only certificates that its peers would accept | Holds |
 | [faulty-peers](faulty-peers.md) | 2027-01-08 | Input from peers is checked where it arrives. Before, 266 of 300 random runs ended a node | Holds |
@@ -218,3 +218,122 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [cluster-size](cluster-size.md) | 2027-01-08 | Fewer pings, probes and polls. CPU time per record is within 5% from 9 to 36 nodes, but 144 overloaded their writers | Holds |
 | [full-load-0.3](full-load-0.3.md) | 2027-01-08 | 36 nodes carried 1.2M records/s through a zone loss, with a worst p99 of 145 ms beside a probe of 63. 288 nodes needed 72 s to start | Partly superseded by [cold-start](cold-start.md) |
 | [cluster-tail-latency](cluster-tail-latency.md) | 2027-01-06 | Runs on separate machines, with each writer's latency set beside its hosts' stolen CPU time and retransmissions | Figures superseded by [the manual](../docs/performance-cluster.md) |
+
+## Bugs of release 0.3.0
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [rebuild-descent-and-order](rebuild-descent-and-order.md) | 2027-01-09 | A rebuild descends from exactly what it merged, and durable promises order rebuilds | Holds |
+| [rebuild-needs-admin-right](rebuild-needs-admin-right.md) | 2027-01-09 | Every rebuild sends the request that needs `admin` | Holds |
+| [rebuild-after-address-change](rebuild-after-address-change.md) | 2027-01-09 | Waiting nodes announce their addresses to the rebuild | Holds |
+| [first-quorum-witnesses](first-quorum-witnesses.md) | 2027-01-09 | A partition's first joins read every member | Holds |
+| [cloned-witnesses](cloned-witnesses.md) | 2027-01-09 | With five or seven zones, witnesses must include enough continuous nodes | Holds |
+| [failed-process-supersedes-replacement](failed-process-supersedes-replacement.md) | 2027-01-09 | An in-process restart yields to a later process | Holds |
+| [superseded-at-horizon](superseded-at-horizon.md) | 2027-01-09 | A node recognizes a rebuild by the lineage's gaps | Holds |
+| [foreign-disk-marks](foreign-disk-marks.md) | 2027-01-09 | Nodes write no mark to another cluster's store, and replace foreign ones | Holds |
+| [restart-with-unusable-tls-file](restart-with-unusable-tls-file.md) | 2027-01-09 | A restart waits for usable TLS files | Holds |
+| [registration-migrated-the-state](registration-migrated-the-state.md) | 2027-01-09 | Only a starting node migrates the cluster state | Holds |
+| [oversized-consumer-migration](oversized-consumer-migration.md) | 2027-01-09 | An oversized change fails alone, and an upgrade that cannot fit is refused | Holds |
+| [cursors-after-a-fork](cursors-after-a-fork.md) | 2027-01-09 | Giving up a history gives every consumer a new id | Holds |
+| [ambiguous-segments](ambiguous-segments.md) | 2027-01-09 | After an accepted fork, joins compare the records of 0.2.0 | Holds |
+| [conflict-after-empty-takeovers](conflict-after-empty-takeovers.md) | 2027-01-09 | Epoch ranges and open segments reveal conflicts that segment lists hide | Holds |
+| [segments-of-given-up-disks](segments-of-given-up-disks.md) | 2027-01-09 | Unlisted segments stay while a given-up disk or a kept copy exists | Holds |
+| [large-tail-copies](large-tail-copies.md) | 2027-01-09 | Joins and relays reserve a tail's memory, and a queued read does not time out | Holds |
+| [large-record-repair](large-record-repair.md) | 2027-01-09 | Repair charges each response with its real size | Holds |
+| [relays-beyond-capacity](relays-beyond-capacity.md) | 2027-01-09 | A full node stores a relayed tail only for a reader, and does not let its writer continue | Holds |
+| [returning-disk](returning-disk.md) | 2027-01-09 | A node asks the voters before it removes replicas | Holds |
+| [torn-zookeeper-transaction](torn-zookeeper-transaction.md) | 2027-01-09 | A ZooKeeper server drops a torn transaction at its start | Holds |
+| [export-range](export-range.md) | 2027-01-09 | An export has the range that readers saw, but no line for a deleted log | Partly open |
+| [export-coverage](export-coverage.md) | 2027-01-09 | An export is complete only with every directory of the commit set | Holds |
+| [tombstones-across-restarts](tombstones-across-restarts.md) | 2027-01-09 | Each start and join renews a tombstone's stamp | Open |
+| [costs-0.3.1](costs-0.3.1.md) | 2027-01-09 | What the fixes of 0.3.1 cost in speed, availability and formats | Holds |
+| [cap-mean-record-size](cap-mean-record-size.md) | 2027-01-09 | The cap and the limits measure held records instead of estimating them from a mean | Holds |
+| [cap-stale-cursors](cap-stale-cursors.md) | 2027-01-09 | An expiry rests on cursors and trim indexes that a quorum confirms | Holds |
+| [cap-open-segments](cap-open-segments.md) | 2027-01-09 | Only segments that would otherwise be deleted count against a consumer | Holds |
+| [cap-overlapping-consumers](cap-overlapping-consumers.md) | 2027-01-09 | Each consumer is charged for what it alone would hold | Holds |
+| [format-2-cursor-migration](format-2-cursor-migration.md) | 2027-01-09 | Nodes copy the cursors of 0.2.0 before the cap applies | Holds |
+| [consumer-without-owner](consumer-without-owner.md) | 2027-01-09 | An admin assigns a consumer that several principals may have registered | Holds |
+| [cursor-heap-limit](cursor-heap-limit.md) | 2027-01-09 | Cursors count toward the replica limit, and a drop frees them | Holds |
+| [cursor-page-size](cursor-page-size.md) | 2027-01-09 | A page of replica states counts its cursors | Holds |
+| [refusal-during-repair](refusal-during-repair.md) | 2027-01-09 | Lower bounds from all zones end a log's refusal | Holds |
+| [ledger-stale-error](ledger-stale-error.md) | 2027-01-09 | The ledger reports an out-of-order number only after it has verified its ownership | Holds |
+| [ledger-large-snapshot](ledger-large-snapshot.md) | 2027-01-09 | Snapshots span records, and an unresolved payment is UNKNOWN, not ERROR | Holds |
+| [feed-partial-character](feed-partial-character.md) | 2027-01-09 | The feed decodes only complete rows | Holds |
+| [handover-running-handler](handover-running-handler.md) | 2027-01-09 | A handover fails only after its last handler call | Holds |
+| [closed-standby-fences](closed-standby-fences.md) | 2027-01-09 | Closing a standby aborts an open that has not started to fence | Holds |
+| [handover-remaining-turns](handover-remaining-turns.md) | 2027-01-09 | A release's failure or timeout itself starts the remaining turns | Holds |
+| [release-holds-open-permit](release-holds-open-permit.md) | 2027-01-09 | An open that waits for a release holds no permit | Holds |
+| [scope-leaks-permits](scope-leaks-permits.md) | 2027-01-09 | Ending a scope releases the resources of its descendants | Holds |
+| [watch-lost-on-disconnect](watch-lost-on-disconnect.md) | 2027-01-09 | A channel with only watches reconnects | Holds |
+| [watch-without-right](watch-without-right.md) | 2027-01-09 | Nodes refuse a consumer's watch or listing instead of filtering it | Holds |
+| [watch-limit](watch-limit.md) | 2027-01-09 | A consumer whose watches are refused fails and names the limit | Holds |
+| [subscription-limit-blocks-commits](subscription-limit-blocks-commits.md) | 2027-01-09 | Calls, subscriptions and watches have separate shares of a node's limit | Holds |
+| [commit-beyond-end](commit-beyond-end.md) | 2027-01-09 | A commit is accepted only up to a proven end | Holds |
+| [expired-tombstone-stalls-streams](expired-tombstone-stalls-streams.md) | 2027-01-09 | A stream queries its log again when a quorum lacks its page | Holds |
+| [unknown-lag-shown-as-zero](unknown-lag-shown-as-zero.md) | 2027-01-09 | A lag query fails for an expired consumer or an unreadable prefix | Holds |
+| [dropped-cancellation](dropped-cancellation.md) | 2027-01-09 | A cancellation ignores the send queue's limit | Holds |
+| [page-list-aliasing](page-list-aliasing.md) | 2027-01-09 | A page copies its record list | Holds |
+| [uncommitted-first-sequence](uncommitted-first-sequence.md) | 2027-01-09 | A consumer skips to an import's first sequence only once it is committed | Holds |
+| [uncommitted-entries-in-listings](uncommitted-entries-in-listings.md) | 2027-01-09 | A listing uses only committed entries | Holds |
+| [slow-open-clock](slow-open-clock.md) | 2027-01-09 | A slow open does not shift an epoch's time | Holds |
+| [two-wrong-clocks](two-wrong-clocks.md) | 2027-01-09 | An epoch takes the time of a majority of nodes | Holds |
+| [uncommitted-timestamps](uncommitted-timestamps.md) | 2027-01-09 | Discarded records do not raise later timestamps | Holds |
+| [fenced-writer-replay](fenced-writer-replay.md) | 2027-01-09 | A fenced writer replays no truncated records | Holds |
+| [unconfirmed-cluster](unconfirmed-cluster.md) | 2027-01-09 | A stray endpoint selects no cluster | Partly holds |
+| [executor-read-ahead](executor-read-ahead.md) | 2027-01-09 | Pages for a callback executor count as read-ahead | Holds |
+| [push-read-ahead](push-read-ahead.md) | 2027-01-09 | Pushes count as read-ahead | Holds |
+| [ended-writer-calls](ended-writer-calls.md) | 2027-01-09 | A writer frees calls that have ended | Holds |
+| [capacity-wait-order](capacity-wait-order.md) | 2027-01-09 | A large wait for capacity delays no smaller one | Holds |
+| [blocking-append-admission](blocking-append-admission.md) | 2027-01-09 | Blocking appends that wait for memory | Holds |
+| [import-outcome-limit](import-outcome-limit.md) | 2027-01-09 | Imports respect the limit on queued outcomes | Holds |
+| [backpressure-count](backpressure-count.md) | 2027-01-09 | The backpressure count matches the exceptions | Holds |
+| [large-frames-on-slow-links](large-frames-on-slow-links.md) | 2027-01-09 | A large record crosses a slow link | Holds |
+| [full-logs-block-moves](full-logs-block-moves.md) | 2027-01-09 | Full logs do not block other moves | Holds |
+| [idle-fencing-without-zookeeper](idle-fencing-without-zookeeper.md) | 2027-01-09 | An idle writer learns of its successor without ZooKeeper | Holds |
+| [trimmed-large-records](trimmed-large-records.md) | 2027-01-09 | A clipped extent is measured in the background, so truncated bytes become free whatever their neighbors' sizes | Holds |
+| [large-record-reads](large-record-reads.md) | 2027-01-09 | A read that exceeds its reservation queues again at its real size | Holds |
+| [stale-format-1-manifest](stale-format-1-manifest.md) | 2027-01-09 | Differing manifests of format 1 are both replayed | Holds |
+| [index-roots-on-small-heaps](index-roots-on-small-heaps.md) | 2027-01-09 | Roots, walks, replays and the replica limit scale with the heap | Holds |
+| [full-node-checkpoints](full-node-checkpoints.md) | 2027-01-09 | A checkpoint's own bytes count as a cost, not as a reason for the next | Holds |
+| [full-xfs-start](full-xfs-start.md) | 2027-01-09 | A failed allocation counts only for a file with holes | Holds |
+| [raised-capacity-descriptors](raised-capacity-descriptors.md) | 2027-01-09 | Descriptors are counted at the formatted file size | Holds |
+| [scrub-progress](scrub-progress.md) | 2027-01-09 | The manifest stores the scrub's position and pause | Holds |
+| [restored-storage-bounds](restored-storage-bounds.md) | 2027-01-09 | Two tests have their original bounds, and short-lived records are not compacted for headroom | Holds |
+| [large-batch-replay](large-batch-replay.md) | 2027-01-09 | A replay checksums a batch without holding it | Holds |
+| [backlog-exceeds-reserve](backlog-exceeds-reserve.md) | 2027-01-09 | The reserve holds the appends that a node has accepted | Holds |
+| [memory-tier-after-restart](memory-tier-after-restart.md) | 2027-01-09 | A restart within the process frees the previous memory tier | Holds |
+| [reflink-reserve](reflink-reserve.md) | 2027-01-09 | Shared blocks void the reserve, and no complete fix exists | Open |
+| [stalled-disks](stalled-disks.md) | 2027-01-09 | A disk that completes no write for 2.1 s makes its node down | Holds |
+| [full-voters](full-voters.md) | 2027-01-09 | A full voter is replaced if its partition has no quorum for appends | Holds |
+| [vacant-zone-standbys](vacant-zone-standbys.md) | 2027-01-09 | A barrier keeps a standby in a vacant zone, so a clean stop is no worse than a kill | Holds |
+| [crash-loops](crash-loops.md) | 2027-01-09 | A node that keeps restarting is replaced after 10 s | Holds |
+| [joins-without-zookeeper](joins-without-zookeeper.md) | 2027-01-09 | Peers record the joins of a node without ZooKeeper | Holds |
+| [forwarded-join-reads](forwarded-join-reads.md) | 2027-01-09 | Joins read through a third zone across a failed link | Holds |
+| [drained-standbys](drained-standbys.md) | 2027-01-09 | A drained node is the last resort for a quorum | Holds |
+| [outdated-voters](outdated-voters.md) | 2027-01-09 | A node that stores no new cluster state for 10 s is down | Holds |
+| [stale-assessments](stale-assessments.md) | 2027-01-09 | An assessment applies only to the observed incarnation | Holds |
+| [lag-near-capacity](lag-near-capacity.md) | 2027-01-09 | Other nodes' lag raises the limit, which ends the cascade | Holds |
+| [archive-reads](archive-reads.md) | 2027-01-09 | Archive reads continue with the node that answered | Holds |
+| [decommission-beside-vacancy](decommission-beside-vacancy.md) | 2027-01-09 | A drain ignores vacancies in other partitions | Holds |
+| [rebalance-without-space](rebalance-without-space.md) | 2027-01-09 | A rebalance ends and names the nodes without space | Holds |
+| [waiting-cases](waiting-cases.md) | 2027-01-09 | Four windows are shorter; the remaining waits follow from the fault model | Holds |
+| [overloaded-substitutions](overloaded-substitutions.md) | 2027-01-09 | In a small simulation, substitutions under overload do not outlast it | Holds |
+| [ignored-revocation](ignored-revocation.md) | 2027-01-09 | A valid access list applies even from a refused file | Holds |
+| [cut-limit-prefix](cut-limit-prefix.md) | 2027-01-09 | A limit's unterminated prefix is refused | Holds |
+| [cut-first-configuration](cut-first-configuration.md) | 2027-01-09 | Only a required end marker protects a first start | Holds |
+| [non-utf8-arguments](non-utf8-arguments.md) | 2027-01-09 | Arguments are compared with their original bytes | Holds |
+| [closed-standard-streams](closed-standard-streams.md) | 2027-01-09 | The launcher leaves no standard descriptor free | Holds |
+| [overwritten-authority-key](overwritten-authority-key.md) | 2027-01-09 | Only a renewal replaces a key | Holds |
+| [takeover-exit-code](takeover-exit-code.md) | 2027-01-09 | A takeover that times out exits with 3 | Holds |
+| [stripped-log-name](stripped-log-name.md) | 2027-01-09 | Output keeps a name's trailing spaces | Holds |
+| [follow-since-in-outage](follow-since-in-outage.md) | 2027-01-09 | A follower repeats its search through an outage | Holds |
+| [stale-zookeeper-health](stale-zookeeper-health.md) | 2027-01-09 | A health check polls ZooKeeper's servers itself | Holds |
+| [stalled-zookeeper-disk](stalled-zookeeper-disk.md) | 2027-01-09 | A ZooKeeper server counts only after a fresh durable write | Holds |
+| [custom-node-prefix](custom-node-prefix.md) | 2027-01-09 | Clients and commands take the nodes' prefix | Holds |
+| [reload-of-many-rules](reload-of-many-rules.md) | 2027-01-09 | Rules are indexed off the loop | Holds |
+| [unchecked-connection-claims](unchecked-connection-claims.md) | 2027-01-09 | Only checked rights lift the control budget | Holds |
+| [audit-external-rotation](audit-external-rotation.md) | 2027-01-09 | The audit log follows a replaced file | Holds |
+| [blocked-audit-write](blocked-audit-write.md) | 2027-01-09 | A write that blocks for 5 s counts as failing | Holds |
+| [uncounted-refusals](uncounted-refusals.md) | 2027-01-09 | The session counts every refusal | Holds |
+| [incomplete-node-check](incomplete-node-check.md) | 2027-01-09 | `node check` and a start share their checks | Holds |
+| [outlived-certificates](outlived-certificates.md) | 2027-01-09 | Connections end with their certificates, and metrics need a rule | Holds |

@@ -1,3 +1,5 @@
+Superseded in part by [export-coverage](export-coverage.md).
+
 # An export that is complete or says what is missing
 
 2027-01-08

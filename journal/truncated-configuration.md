@@ -1,3 +1,5 @@
+Superseded in part by [ignored-revocation](ignored-revocation.md).
+
 # Telling a truncated configuration from an edit
 
 2027-01-08
