@@ -22,6 +22,7 @@
     <module>puffin-console</module>
     <module>puffin-bench</module>
     <module>puffin-cli</module>
+    <module>puffin-export-tests</module>
     <module>examples/ledger</module>
   </modules>
 

@@ -19,6 +19,16 @@ bench/run-scenario peak --rate 400000
 
 The client library's median is 5% higher, within the range of 0.3.0's runs. No other figure is worse.
 
+**A zone loss got slower.** `bench/run-scenario zone-kill`, d724e92b against 9b9df46a, three alternating runs. The host was noisy: the virtual CPUs waited 75 to 633 s per run, and the first pair was overloaded
+(49,429 and 2,295 failed appends). No run had a violation.
+
+| Figure | 0.3.0 | 0.3.1 |
+|---|---|---|
+| p99 while the zone is down, ms | 175, 21, 18 | 3,834, 71, 53 |
+| p99 after its return, ms | 2,425, 81, 93 | 6,259, 55, 1,073 |
+
+The cause was not traced. The candidates are the further round trips of a takeover, and that a returning zone now joins during its warm-up.
+
 ## Availability
 
 - A new cluster waits for every first member ([first-quorum-witnesses](first-quorum-witnesses.md)), and five or seven zones wait in more cases ([cloned-witnesses](cloned-witnesses.md)).

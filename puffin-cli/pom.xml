@@ -47,11 +47,6 @@
       <artifactId>puffin-testkit</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.puffinwal</groupId>
-      <artifactId>puffin-simulation</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>

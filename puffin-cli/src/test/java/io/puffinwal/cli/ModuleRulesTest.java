@@ -29,7 +29,6 @@ class ModuleRulesTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-          .withImportOption(location -> !location.contains("/io/puffinwal/simulation/"))
           .importPackages("io.puffinwal");
 
   @Test

@@ -12,7 +12,7 @@ public class ConsumerNotFoundException extends PuffinException {
   /** Creates the failure for {@code consumerName}. */
   public ConsumerNotFoundException(String consumerName) {
     super(
-        "Consumer was never registered or has been dropped, or its cursors were reset after a fork: consumer="
+        "Consumer was never registered, was reset after a fork or has been dropped: consumer="
             + consumerName,
         null);
   }
