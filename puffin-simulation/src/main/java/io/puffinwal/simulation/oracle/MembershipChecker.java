@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks every change of the cluster state, and what a new voter has on disk (R17, R18). */
@@ -33,6 +34,9 @@ final class MembershipChecker {
 
   /** The last states of the histories that the metadata store has lost since the last rebuild. */
   private final List<ClusterState> lostHeads = new ArrayList<>();
+
+  /** The former {@link #lostHeads}, which a delayed rebuild must exceed too. */
+  private final List<ClusterState> mergedHeads = new ArrayList<>();
 
   private @Nullable ClusterState state;
   long rebuiltVersion;
@@ -119,8 +123,21 @@ final class MembershipChecker {
     next.nodes().values().forEach(node -> observeNode(previous.nodes().get(node.id()), node));
     if (next.version() > previous.version() + 1) {
       lostHeads.add(previous);
-      checkRebuild(next);
-      lostHeads.clear();
+      long laterVersion = oracle.rebuildOrder.observeWrite(next.version());
+      if (laterVersion == Long.MAX_VALUE) {
+        checkRebuild(next, lostHeads);
+        rebuiltVersion = next.version();
+        mergedHeads.addAll(lostHeads);
+        lostHeads.clear();
+      } else {
+        // The later rebuild remains a lost head, which the next one must exceed.
+        checkRebuild(
+            next,
+            Stream.concat(mergedHeads.stream(), lostHeads.stream())
+                .filter(head -> head.version() < laterVersion)
+                .toList());
+        restoreState(next);
+      }
       return;
     }
     for (int partition = 0; partition < next.partitions().size(); partition++) {
@@ -131,14 +148,13 @@ final class MembershipChecker {
     }
   }
 
-  /** A rebuilt state reuses no version or generation of any history. */
-  private void checkRebuild(ClusterState rebuilt) {
+  /** A rebuilt state reuses no version or generation of the histories of {@code heads}. */
+  private void checkRebuild(ClusterState rebuilt, List<ClusterState> heads) {
     oracle.countPath(RarePath.METADATA_REBUILT);
-    rebuiltVersion = rebuilt.version();
     for (int partition = 0; partition < rebuilt.partitions().size(); partition++) {
       Membership membership = rebuilt.getMembership(partition);
       oracle.scheduler.writeTrace("   partition", partition, describeMembership(membership));
-      for (ClusterState head : lostHeads) {
+      for (ClusterState head : heads) {
         oracle.require(
             rebuilt.version() > head.version()
                 && rebuilt.tombstoneGeneration() >= head.tombstoneGeneration()

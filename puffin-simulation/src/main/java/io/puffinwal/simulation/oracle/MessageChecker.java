@@ -22,6 +22,7 @@ import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.ProbeNode;
@@ -104,6 +105,9 @@ final class MessageChecker implements SimulatedNetwork.Observer {
           delta.baseVersion(),
           "does not yield the cluster state of version",
           delta.version());
+    }
+    if (message instanceof NodeMetadata metadata && metadata.promisedVersion() > 0) {
+      oracle.rebuildOrder.observePromise(metadata.nodeId(), metadata.promisedVersion());
     }
     oracle.hasTrustRequest |= message instanceof TrustDisks;
     if (message instanceof Relay relay) {

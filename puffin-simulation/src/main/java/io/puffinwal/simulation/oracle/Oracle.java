@@ -37,6 +37,7 @@ public final class Oracle {
   private final Map<QuorumLogId, QuorumLogHistory> quorumLogById = new LinkedHashMap<>();
   private final Set<QuorumLogId> usedEpochIds = new HashSet<>();
   boolean hasTrustRequest;
+  final RebuildOrder rebuildOrder = new RebuildOrder();
   private final Map<Host, DiskHistory> diskByHost = new LinkedHashMap<>();
   private final Map<RarePath, long[]> countByPath = new EnumMap<>(RarePath.class);
   private final MembershipChecker membershipChecker = new MembershipChecker(this);

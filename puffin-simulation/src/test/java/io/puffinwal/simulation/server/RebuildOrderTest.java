@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.server.lifecycle.MetadataRebuild;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -83,6 +86,36 @@ class RebuildOrderTest extends RebuildFixture {
     startNodes(nodeIds);
     assertAllRecordsSurvive();
     assertThat(cluster.getState().version()).isGreaterThan(hidden.version());
+  }
+
+  /** The store returns to the value that the delayed write expects, so the write succeeds. */
+  @Test
+  void refusesDelayedWriteOfEarlierRebuild() {
+    startCluster(1, 1);
+    Runnable endOutage = cluster.metadata.addOutage(Host::isStorageNode);
+    cluster.machines.replaceMetadata(Map.of());
+    SimulatedProcess process = cluster.createProcess("operator");
+    List<Runnable> delayedWrites = new ArrayList<>();
+    cluster.metadata.interceptNextWrite(process, delayedWrites::add);
+    MetadataRebuild earlier =
+        waitForResult(
+            MetadataRebuild.prepare(
+                process,
+                cluster.createNetwork(process),
+                cluster.metadata.createClient(process),
+                operatorEndpoints,
+                false));
+    assertThatThrownBy(() -> applyRebuild(earlier)).hasMessageContaining("did not acknowledge");
+    long laterVersion = rebuildMetadata(false).state().version();
+    cluster.machines.replaceMetadata(Map.of());
+
+    delayedWrites.getFirst().run();
+    assertThat(cluster.getState().version()).isLessThan(laterVersion);
+    endOutage.run();
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(cluster.getState().version()).isGreaterThan(laterVersion);
+    assertAllRecordsSurvive();
   }
 
   @Test
