@@ -7,6 +7,7 @@ import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.NodeMetadata.Status;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.Lineage;
@@ -342,14 +343,14 @@ final class RebuildPlanner {
               .formatted(version, RebuildPromise.MAX_VERSION));
     }
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(latest.nodes());
+    boolean isProven = latest.partitions().stream().allMatch(this::isProven);
     // No process has the new incarnation, so one that is still running stops.
     nodes.replaceAll(
         (nodeId, node) ->
-            keepsServing(nodeId) || node.incarnation() == 0
+            keepsIncarnation(node, isProven)
                 ? node
                 : node.withIncarnation(version - 1, node.address()));
     boolean hasRivalHistories = hasRivalHistories();
-    boolean isProven = latest.partitions().stream().allMatch(this::isProven);
     nodes.replaceAll(
         (nodeId, node) ->
             node.raiseMinDiskIncarnation(
@@ -364,6 +365,21 @@ final class RebuildPlanner {
             latest.partitions().stream()
                 .map(membership -> createMembership(membership, version / VERSIONS_PER_GENERATION))
                 .toList());
+  }
+
+  /**
+   * A process of release 0.3.0 takes a new incarnation for a successor's, and exits. If it has not
+   * answered, it keeps its incarnation instead. It still rejoins like a restarted disk, and it
+   * restarts if it has used a later state, from which the rebuilt one does not descend.
+   */
+  private boolean keepsIncarnation(NodeInfo node, boolean isProven) {
+    return keepsServing(node.id())
+        || node.incarnation() == 0
+        || (isProven
+            && !isForked()
+            && !copyByNodeId.containsKey(node.id())
+            && node.release().maxFeatureLevel() >= Release.MIN_FEATURE_LEVEL
+            && node.release().maxFeatureLevel() < Release.RELEASE_031_FEATURE_LEVEL);
   }
 
   /** A disk that one history has given up may have been started again in another. */

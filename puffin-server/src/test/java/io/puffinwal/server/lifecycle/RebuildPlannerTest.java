@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.NodeMetadata.Status;
 import io.puffinwal.server.fixture.ClusterStates;
 import io.puffinwal.server.lifecycle.RebuildPlanner.NodeCopy;
@@ -15,8 +17,12 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RebuildPlannerTest {
+  private static final Release RELEASE_030 = new Release("0.3.0", Release.TIMESTAMP_FEATURE_LEVEL);
+  private static final long INCARNATION = 1;
+
   @Test
   void waitsForNodeThatAcceptsOutdatedStoreWhileAnotherIsUnreachable() {
     ClusterState state =
@@ -71,6 +77,51 @@ class RebuildPlannerTest {
     assertThatThrownBy(() -> planner.createPlan(/* acceptsUnreachable= */ false, Instant.EPOCH))
         .hasMessageContaining("cannot prove the latest membership")
         .hasMessageContaining("a2");
+  }
+
+  @Test
+  void keepsIncarnationOfUnreachableNodeOfRelease030() {
+    StoredClusterState rebuilt = rebuildWithoutThirdNode(RELEASE_030, /* isForked= */ false);
+
+    assertThat(rebuilt.state().getNode("c1").incarnation()).isEqualTo(INCARNATION);
+    assertThat(rebuilt.state().getMembership(0).members().getLast().state())
+        .isEqualTo(Member.State.RESTARTED);
+  }
+
+  @Test
+  void endsIncarnationOfUnreachableNodeOfCurrentRelease() {
+    StoredClusterState rebuilt = rebuildWithoutThirdNode(Release.CURRENT, /* isForked= */ false);
+
+    assertThat(rebuilt.lineage().isAssignedByRebuild(rebuilt.state().getNode("c1").incarnation()))
+        .isTrue();
+  }
+
+  /** Release 0.3.0 exits as superseded at any greater incarnation except the horizon. */
+  @Test
+  @ExpectedToFail(
+      value = "A rebuild that merges a fork makes an unreachable process of release 0.3.0 exit",
+      withExceptions = AssertionError.class)
+  void doesNotSupersedeNodeOfRelease030AfterFork() {
+    StoredClusterState rebuilt = rebuildWithoutThirdNode(RELEASE_030, /* isForked= */ true);
+
+    assertThat(rebuilt.state().getNode("c1").incarnation())
+        .isIn(INCARNATION, rebuilt.lineage().horizonVersion());
+  }
+
+  private static StoredClusterState rebuildWithoutThirdNode(Release release, boolean isForked) {
+    ClusterState state =
+        ClusterStates.completeJoins(ClusterStates.createInitial(3, 1, 1), _ -> true);
+    state = state.withNode(state.getNode("c1").withIncarnation(INCARNATION).withRelease(release));
+    StoredClusterState first = StoredClusterState.createFirst(state);
+    SortedMap<String, NodeCopy> copies = new TreeMap<>();
+    for (String nodeId : List.of("a1", "b1")) {
+      StoredClusterState stored = first.createSuccessor(state, isForked ? copies.size() + 1 : 1);
+      copies.put(nodeId, new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, stored, 0));
+    }
+    RebuildPlan plan =
+        new RebuildPlanner(copies, Map.of(), null)
+            .createPlan(/* acceptsUnreachable= */ isForked, Instant.EPOCH);
+    return StoredClusterState.createRebuilt(plan.state(), plan.heads(), 3, 0);
   }
 
   @Test
