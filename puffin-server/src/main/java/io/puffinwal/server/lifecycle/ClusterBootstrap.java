@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Blocking operations that go to ZooKeeper directly, so they need no running node. Each retries
@@ -76,7 +77,7 @@ public final class ClusterBootstrap implements AutoCloseable {
 
   /** Returns the cluster state, or empty if no cluster has been initialized. */
   public Optional<ClusterState> findClusterState() {
-    return decodeState(readStateValue(computeDeadlineNanos(), false))
+    return decodeState(readValue(StoredClusterState.KEY, computeDeadlineNanos(), false))
         .map(StoredClusterState::state);
   }
 
@@ -102,7 +103,8 @@ public final class ClusterBootstrap implements AutoCloseable {
     long deadlineNanos = computeDeadlineNanos();
     boolean isOutcomeUnknown = false;
     while (true) {
-      MetadataStore.VersionedValue value = readStateValue(deadlineNanos, isOutcomeUnknown);
+      MetadataStore.VersionedValue value =
+          readValue(StoredClusterState.KEY, deadlineNanos, isOutcomeUnknown);
       Optional<StoredClusterState> stored = decodeState(value);
       StoredClusterState successor = change.apply(stored);
       if (stored.equals(Optional.of(successor))) {
@@ -115,7 +117,13 @@ public final class ClusterBootstrap implements AutoCloseable {
                 .formatted(connectString));
       }
       CompletableFuture<MetadataStore.WriteResult> result = new CompletableFuture<>();
-      successor.write(metadataStore, value, result::complete);
+      successor.write(
+          metadataStore,
+          value,
+          stored.isEmpty()
+              ? createMarkResets(successor.state(), deadlineNanos, isOutcomeUnknown)
+              : Map.of(),
+          result::complete);
       if (result.join() == MetadataStore.WriteResult.SUCCESS) {
         return successor.state();
       }
@@ -124,18 +132,33 @@ public final class ClusterBootstrap implements AutoCloseable {
     }
   }
 
+  /**
+   * Running nodes of an earlier cluster record their disk marks in an erased store. Absent keys are
+   * omitted, because a failed write would leave them with an empty value.
+   */
+  private Map<String, byte[]> createMarkResets(
+      ClusterState state, long deadlineNanos, boolean isOutcomeUnknown) {
+    byte[] initialValue = RecordedMark.decode(MetadataStore.VersionedValue.ABSENT).encode();
+    return state.nodes().keySet().stream()
+        .map(RecordedMark::getKey)
+        .filter(
+            key ->
+                readValue(key, deadlineNanos, isOutcomeUnknown).version()
+                    != MetadataStore.ABSENT_VERSION)
+        .collect(Collectors.toMap(key -> key, _ -> initialValue));
+  }
+
   private static Optional<StoredClusterState> decodeState(MetadataStore.VersionedValue value) {
     return value.version() == MetadataStore.ABSENT_VERSION
         ? Optional.empty()
         : Optional.of(StoredClusterState.decode(value));
   }
 
-  private MetadataStore.VersionedValue readStateValue(
-      long deadlineNanos, boolean isOutcomeUnknown) {
+  private MetadataStore.VersionedValue readValue(
+      String key, long deadlineNanos, boolean isOutcomeUnknown) {
     while (true) {
       CompletableFuture<Optional<MetadataStore.VersionedValue>> result = new CompletableFuture<>();
-      metadataStore.read(
-          StoredClusterState.KEY, value -> result.complete(Optional.ofNullable(value)));
+      metadataStore.read(key, value -> result.complete(Optional.ofNullable(value)));
       Optional<MetadataStore.VersionedValue> value =
           result
               .completeOnTimeout(

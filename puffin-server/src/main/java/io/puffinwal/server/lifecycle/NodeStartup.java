@@ -384,7 +384,13 @@ public final class NodeStartup {
   private void claimMark(
       MetadataStore.VersionedValue markValue, RecordStart start, StoredClusterState started) {
     DiskMark recordedMark = RecordedMark.decode(markValue).mark();
-    var claim = new RecordedMark(started.state().getNode(nodeId).incarnation(), recordedMark);
+    long incarnation = started.state().getNode(nodeId).incarnation();
+    // This incarnation may never reach the mark of another cluster or history. The start has
+    // already declared the disk lost, because it is behind that mark.
+    var claim =
+        new RecordedMark(
+            incarnation,
+            recordedMark.incarnation() < incarnation ? recordedMark : store.getDurableMark());
     if (NodeTransitions.isLost(started.state(), start)) {
       LOGGER.warn(
           "The disk of node {} is empty, rolled back or damaged; its members are lost and "

@@ -9,6 +9,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -228,11 +229,17 @@ public record StoredClusterState(
       MetadataStore metadataStore,
       MetadataStore.VersionedValue expected,
       Consumer<MetadataStore.WriteResult> callback) {
-    metadataStore.compareAndSet(
-        KEY,
-        expected,
-        encodeValue(),
-        Map.of(StoredStateDelta.KEY, StoredStateDelta.encodeValue(this)),
-        callback);
+    write(metadataStore, expected, Map.of(), callback);
+  }
+
+  /** Also sets the keys of {@code otherValueByKey}, atomically with the state. */
+  public void write(
+      MetadataStore metadataStore,
+      MetadataStore.VersionedValue expected,
+      Map<String, byte[]> otherValueByKey,
+      Consumer<MetadataStore.WriteResult> callback) {
+    Map<String, byte[]> valueByKey = new TreeMap<>(otherValueByKey);
+    valueByKey.put(StoredStateDelta.KEY, StoredStateDelta.encodeValue(this));
+    metadataStore.compareAndSet(KEY, expected, encodeValue(), valueByKey, callback);
   }
 }

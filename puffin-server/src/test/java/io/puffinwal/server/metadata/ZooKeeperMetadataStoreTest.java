@@ -10,8 +10,10 @@ import com.google.common.hash.Hashing;
 import io.puffinwal.server.fixture.ClusterStates;
 import io.puffinwal.server.lifecycle.ClusterBootstrap;
 import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.lifecycle.RecordedMark;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.server.metadata.MetadataStore.WriteResult;
+import io.puffinwal.storage.DiskMark;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
@@ -208,6 +210,29 @@ class ZooKeeperMetadataStoreTest {
       assertThatThrownBy(() -> bootstrap.registerNode(ClusterStates.createRegistration("a2")))
           .hasMessageContaining("version 0.1 or 0.2");
       assertThat(otherClient.getData().forPath("/puffin/cluster")).isEqualTo(format1Value);
+    }
+  }
+
+  @Test
+  void resetsMarksOfEarlierClusterOnlyAtInitialization() throws Exception {
+    String markPath = "/puffin/" + RecordedMark.getKey("a1");
+    byte[] usedValue = new RecordedMark(15, new DiskMark(15, 4096)).encode();
+    List<NodeRegistration> nodes =
+        List.of("a1", "b1", "c1").stream().map(ClusterStates::createRegistration).toList();
+    var settings = new ZooKeeperSettings(server.getConnectString(), null);
+    try (var otherClient = openOtherClient();
+        var bootstrap = ClusterBootstrap.open(settings, Duration.ofMinutes(1))) {
+      otherClient.create().creatingParentsIfNeeded().forPath(markPath, usedValue);
+
+      bootstrap.initializeCluster(nodes, 4);
+      assertThat(otherClient.getData().forPath(markPath))
+          .isEqualTo(RecordedMark.decode(ABSENT).encode());
+
+      otherClient.setData().forPath(markPath, usedValue);
+      bootstrap.registerNode(ClusterStates.createRegistration("a2"));
+      assertThatThrownBy(() -> bootstrap.initializeCluster(nodes, 4))
+          .hasMessageContaining("already holds cluster");
+      assertThat(otherClient.getData().forPath(markPath)).isEqualTo(usedValue);
     }
   }
 

@@ -219,6 +219,19 @@ class NodeStartupTest extends MetadataFixture {
   }
 
   @Test
+  void startsAsLostBelowMarkOfAnotherCluster() {
+    first.loop.kill();
+    metadata.putValue(
+        RecordedMark.getKey("a0"), new RecordedMark(99, new DiskMark(99, 1)).encode());
+
+    NodeProcess second = startProcess(cloneFirstDisk());
+
+    assertThat(second.fatalError).isNull();
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+    assertThat(getRecordedMark()).isEqualTo(second.store.getDurableMark());
+  }
+
+  @Test
   void restartOfFailedProcessDoesNotSupersedeItsReplacement() {
     first.loop.kill();
     NodeProcess replacement = startProcess(cloneFirstDisk());
