@@ -11,5 +11,6 @@ Production then stopped recording marks without an error, and at its next restar
 because a real successor raises the incarnation before it claims the mark. That also repairs what a node of 0.3.0 has overwritten. The cost is one read of the state after each failed write of a mark.
 
 A cluster id in the mark would need a new feature level, and so protect no cluster that can still roll back. Marks are still written to an empty store, where they reveal a rollback during the rebuild.
+[`cluster init` resets them](stale-marks-stop-new-cluster.md).
 
 **Tests.** `NodeStartupTest.writesNothingToStoreOfAnotherCluster` and `replacesMarkWhoseOwnerHasNotStartedInThisCluster`.

@@ -58,7 +58,7 @@ for 90 s (seed 1789), because each waited 5 s for a dead address in the middle o
 - An automatic rebuild takes a second round of queries, and one write to each node's disk. The append path is unchanged.
 - A confirmed command that is interrupted, or is given the wrong ensemble, makes the nodes refuse their store. They rebuild it themselves if all are running; otherwise the command must be repeated.
 - A node that was unreachable during a rebuild, and holds a later state, used to discard it. It now causes a fork: all nodes restart, and the histories are merged.
-- A running node of 0.3.0 whose incarnation a rebuild of this release ends exits with code 4 instead of restarting. That needs a rebuild during a rolling upgrade, with a fork or with that node unreachable.
+- A running node of 0.3.0 whose incarnation a rebuild of this release ends exits with code 4 instead of restarting. [Since narrowed](rebuild-ends-earlier-release.md) to forks and unproven memberships.
 
 ## Rejected
 
