@@ -3,6 +3,7 @@ package io.puffinwal.simulation.fault;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.ClusterDelta;
 import io.puffinwal.protocol.message.ClusterStateResponse;
+import io.puffinwal.protocol.message.IdentifyClient;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,6 +61,10 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
 
   private final SimulatedCluster cluster;
   private final Map<Host, ClusterState> latestStateByHost = new HashMap<>();
+
+  /** A client that has not connected to a node may have received a state without accepting it. */
+  private final Set<Host> connectedClientHosts = new HashSet<>();
+
   private final Scheduler scheduler;
   private final RandomSource random;
   private final FaultTimer timer;
@@ -142,7 +148,9 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
     cluster.getMetadata().heal();
     cluster.listNodes().forEach(SimulatedNode::start);
     for (SimulatedClient client : cluster.listClients()) {
-      cluster.restoreEndpoint(client, latestStateByHost.get(client.getProcess().getHost()));
+      Host host = client.getProcess().getHost();
+      cluster.restoreEndpoint(
+          client, connectedClientHosts.contains(host) ? latestStateByHost.get(host) : null);
     }
   }
 
@@ -155,6 +163,9 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
 
   @Override
   public void observeDelivery(Delivery delivery) {
+    if (delivery.message() instanceof IdentifyClient) {
+      connectedClientHosts.add(delivery.sender().getHost());
+    }
     if (delivery.message() instanceof ClusterStateResponse response) {
       recordKnownState(delivery, response.state());
     } else if (delivery.message() instanceof ClusterDelta delta) {
