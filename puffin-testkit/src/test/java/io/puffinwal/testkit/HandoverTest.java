@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Standbys and the warm-up on real threads, with a callback executor. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -126,6 +127,45 @@ class HandoverTest {
 
       assertThat(nextSequenceAtFailure.join()).isEqualTo(1);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsACatchUpOnlyAfterTheReplaysHandlerCall(boolean isClosed) {
+    var tailCallStart = new CompletableFuture<Boolean>();
+    var tailCallEnd = new CompletableFuture<Boolean>();
+    var replayCallStart = new CompletableFuture<Boolean>();
+    var replayCallEnd = new CompletableFuture<Boolean>();
+    owner.appendRecord(PAYLOAD).join();
+    LogStandby standby =
+        client.openStandby(
+            LOG_NAME,
+            0,
+            page -> {
+              boolean isTail = page.getFirst().sequence() == 0;
+              (isTail ? tailCallStart : replayCallStart).complete(true);
+              (isTail ? tailCallEnd : replayCallEnd).join();
+            });
+    tailCallStart.join();
+    owner.appendRecord(PAYLOAD).join();
+    CompletableFuture<LogWriter> takeover = standby.takeOverLog();
+    while (client.getMetrics().openedWriterCount() < 2) {
+      client.openReader(LOG_NAME).getRange().join();
+    }
+    tailCallEnd.complete(true);
+    replayCallStart.join();
+
+    if (isClosed) {
+      standby.close();
+    }
+    CompletableFuture<Void> catchUp = standby.waitForCatchUp();
+    CompletableFuture<Long> nextSequenceAtFailure =
+        catchUp.handle((_, _) -> standby.getNextSequence());
+    replayCallEnd.complete(true);
+
+    assertThat(nextSequenceAtFailure.join()).isEqualTo(2);
+    assertThatThrownBy(catchUp::join).hasCauseInstanceOf(ClosedException.class);
+    assertThat(takeover.handle((_, failure) -> failure != null).join()).isEqualTo(isClosed);
   }
 
   @Test

@@ -57,8 +57,15 @@ public final class Standby implements LogStandby {
             .whenComplete(
                 (result, failure) -> {
                   abort.complete(true);
-                  nextDelivery.completeExceptionally(
-                      failure == null ? createClosedException() : failure);
+                  if (failure != null || !isTakingOver.get()) {
+                    replay.stopDelivery(failure);
+                  }
+                  var unused =
+                      replay
+                          .getEnd()
+                          .whenComplete(
+                              (ended, replayFailure) ->
+                                  failWaits(failure == null ? replayFailure : failure));
                 });
     client.openReader(name).tailRecords(startSequence).subscribe(tail);
   }
@@ -106,7 +113,11 @@ public final class Standby implements LogStandby {
             .thenCompose(ended -> open)
             .thenCompose(this::replayRemainder);
     return WriterFutures.forwardWriter(
-        takeover.whenComplete((writer, failure) -> WriterFutures.closeOnFailure(open, failure)));
+        takeover.whenComplete(
+            (writer, failure) -> {
+              replay.stopDelivery(null);
+              WriterFutures.closeOnFailure(open, failure);
+            }));
   }
 
   @Override
@@ -136,14 +147,17 @@ public final class Standby implements LogStandby {
         : delivery.thenCompose(delivered -> waitForSequence(endSequence));
   }
 
+  /** Must follow the end of both the tail and the replay. */
+  private void failWaits(@Nullable Throwable failure) {
+    nextDelivery.completeExceptionally(failure == null ? createClosedException() : failure);
+  }
+
   private void deliverPage(List<LogRecord> page) {
     pageHandler.accept(page);
     nextSequence = page.get(page.size() - 1).sequence() + 1;
     CompletableFuture<Void> delivery = nextDelivery;
-    if (!delivery.isDone()) {
-      nextDelivery = new ClientFuture<>();
-      delivery.complete(null);
-    }
+    nextDelivery = new ClientFuture<>();
+    delivery.complete(null);
   }
 
   private ClosedException createClosedException() {
