@@ -2,6 +2,8 @@
 
 2027-01-09. Found by an independent tester (a model), among the leads.
 
+The thresholds are superseded by [cursor-limit-deadlock](cursor-limit-deadlock.md) and [cursors-after-upgrade](cursors-after-upgrade.md).
+
 ## How it showed
 
 Nodes with 512 MiB stored 41,000 logs. One consumer after another committed in 30,000 of them. At the 58th, two of three nodes exited with `OutOfMemoryError`, at 71% of their replica limit.

@@ -55,8 +55,15 @@ final class HoldCap {
     segmentsById.computeIfPresent(
         segment.getId(), (_, held) -> held.replica.equals(segment) ? null : held);
     if (segmentsById.isEmpty()) {
-      totalsByConsumerIds = Map.of();
+      setTotals(Map.of());
     }
+  }
+
+  /** Consumers may hold the same segments, so the sum of their totals is only an upper bound. */
+  private void setTotals(Map<List<Long>, HeldSpace> totals) {
+    totalsByConsumerIds = totals;
+    long segmentCount = totals.values().stream().mapToLong(HeldSpace::segmentCount).sum();
+    context.table().getLimit().setHeldSegmentCount(Math.min(segmentCount, segmentsById.size()));
   }
 
   /** Returns the total of each registered consumer as of the last scan, by name. */
@@ -92,7 +99,7 @@ final class HoldCap {
   }
 
   private void handleTotals(Map<List<Long>, HeldSpace> totals) {
-    totalsByConsumerIds = segmentsById.isEmpty() ? Map.of() : totals;
+    setTotals(segmentsById.isEmpty() ? Map.of() : totals);
     if (pendingWriteCount == 0
         && listConsumers().stream().anyMatch(consumer -> exceedsCap(totals, consumer))) {
       new HeldSpaceScan(context, segmentsById, MeasurementPrecision.EXACT, this::handleExactTotals)

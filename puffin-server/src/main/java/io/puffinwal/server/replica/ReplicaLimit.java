@@ -23,9 +23,10 @@ import org.slf4j.LoggerFactory;
  *   <li>at 9/8 of the limit, every new segment, and so takeovers.
  * </ol>
  *
- * <p>It refuses new consumers from 3/4 of the limit, and a consumer's first cursor in a log from
- * 7/8, but only once cursors use 1/32 and 1/16 of it. A node with many logs thus serves a few
- * consumers.
+ * <p>Cursors have a budget of their own, and only their excess counts as usage. From half of that
+ * budget and 3/4 of the limit, it refuses new consumers. From the whole budget and 7/8, it refuses
+ * a consumer's first cursor in a log. Held segments do not count for that, because only a cursor
+ * releases them.
  *
  * <p>Truncations need no new replica, and a takeover without records leaves only a tombstone. The
  * last eighth therefore frees itself. To the protocol a refusal is a full node or a lost request.
@@ -45,17 +46,26 @@ public final class ReplicaLimit {
    */
   private static final int MIN_DISK_LIMITED_REPLICA_COUNT = 1024;
 
+  /** The cursors' own budget, as a fraction of the limit and in addition to it. */
+  private static final double CURSOR_BUDGET_RATIO = 1.0 / 4;
+
+  /** Bounds the cursors that held segments admit. No new segment raises the usage this far. */
+  private static final double MAX_CURSOR_USED_RATIO = 19.0 / 16;
+
   private final ReplicaTable table;
   private final LogStore store;
   private final long maxReplicaCount;
+  private final long cursorBudgetBytes;
   private final Map<LogName, Integer> segmentCountsByName = new HashMap<>();
   private long entryBytes;
   private long cursorBytes;
+  private long heldSegmentCount;
 
   ReplicaLimit(ReplicaTable table, LogStore store, long maxReplicaCount) {
     this.table = table;
     this.store = store;
     this.maxReplicaCount = maxReplicaCount;
+    cursorBudgetBytes = (long) (CURSOR_BUDGET_RATIO * maxReplicaCount * HEAP_BYTES_PER_REPLICA);
   }
 
   void recordTransition(QuorumLogId id, ReplicaState previous, ReplicaState state) {
@@ -76,10 +86,16 @@ public final class ReplicaLimit {
     return maxReplicaCount;
   }
 
-  /** Returns the replicas, tombstones, metadata entries and cursors as a fraction of the limit. */
+  /** Returns the replicas, tombstones, entries and excess cursors as a fraction of the limit. */
   public double getUsedRatio() {
-    return (double) (table.getReplicaCount() + (entryBytes + cursorBytes) / HEAP_BYTES_PER_REPLICA)
+    long stateBytes = entryBytes + Math.max(0, cursorBytes - cursorBudgetBytes);
+    return (double) (table.getReplicaCount() + stateBytes / HEAP_BYTES_PER_REPLICA)
         / maxReplicaCount;
+  }
+
+  /** Sets the number of segments that this node stores only for consumers. */
+  public void setHeldSegmentCount(long segmentCount) {
+    heldSegmentCount = segmentCount;
   }
 
   public boolean hasCursors() {
@@ -88,17 +104,16 @@ public final class ReplicaLimit {
 
   /** Returns why no consumer may register, or null. */
   public @Nullable String findConsumerRefusal() {
-    return hasExcessCursors(3.0 / 4, 1.0 / 32) ? describeLimit("Too many consumers") : null;
+    boolean isRefused = cursorBytes >= cursorBudgetBytes / 2 && getUsedRatio() >= 3.0 / 4;
+    return isRefused ? describeLimit("Too many consumers") : null;
   }
 
   /** Returns why no log may get a further cursor, or null. */
   public @Nullable String findCursorRefusal() {
-    return hasExcessCursors(7.0 / 8, 1.0 / 16) ? describeLimit("Too many cursors") : null;
-  }
-
-  private boolean hasExcessCursors(double maxUsedRatio, double maxCursorRatio) {
-    return getUsedRatio() >= maxUsedRatio
-        && cursorBytes >= maxCursorRatio * maxReplicaCount * HEAP_BYTES_PER_REPLICA;
+    double maxUsedRatio =
+        Math.min(7.0 / 8 + (double) heldSegmentCount / maxReplicaCount, MAX_CURSOR_USED_RATIO);
+    boolean isRefused = cursorBytes >= cursorBudgetBytes && getUsedRatio() >= maxUsedRatio;
+    return isRefused ? describeLimit("Too many cursors") : null;
   }
 
   boolean refusesSegments() {

@@ -44,6 +44,9 @@ class CursorLimitScenarioTest extends ConsumerScenario {
   /** The logs use about 73% of it, and each consumer's cursors 0.7%. */
   private static final int MAX_REPLICA_COUNT = 68;
 
+  /** Their cursors exceed the cursors' own quarter and the rest below 7/8 of the limit. */
+  private static final int CONSUMER_COUNT = 64;
+
   @RepeatedTest(2)
   void nodesRefuseFurtherCursorsAndConsumersUntilADrop() {
     startCluster(createLargeSettings(1).withMaxReplicaCount(MAX_REPLICA_COUNT));
@@ -51,7 +54,7 @@ class CursorLimitScenarioTest extends ConsumerScenario {
     List<SimulatedWriter> writers = openAll(client, listLogs(LOG_COUNT));
     writers.forEach(writer -> commitRecords(writer, 1));
     List<SimulatedConsumer> consumers = new ArrayList<>();
-    for (int index = 0; index < 30; index++) {
+    for (int index = 0; index < CONSUMER_COUNT; index++) {
       consumers.add(waitForValue(client.openConsumer(getConsumer(index), _ -> {})));
     }
 
@@ -75,14 +78,53 @@ class CursorLimitScenarioTest extends ConsumerScenario {
     waitForValue(commitAllLogs(consumers.getFirst()));
 
     consumers.forEach(SimulatedConsumer::close);
-    IntStream.range(0, 30).forEach(index -> waitForValue(client.dropConsumer(getConsumer(index))));
+    IntStream.range(0, CONSUMER_COUNT)
+        .forEach(index -> waitForValue(client.dropConsumer(getConsumer(index))));
 
     waitUntil(
         () ->
             cluster.listNodes().stream()
-                .allMatch(node -> node.getGauges().replicaLimitUsedRatio() < 0.76));
+                .allMatch(node -> node.getGauges().replicaLimitUsedRatio() < 0.75));
     waitForValue(commitAllLogs(openConsumer(client)));
     // The final check would register all consumers again, which exceeds the replica limit.
+    expectsProgress = false;
+  }
+
+  @RepeatedTest(2)
+  void consumerWithoutCursorsReleasesTheSegmentsThatFillTheLimit() {
+    startCluster(createLargeSettings(1).withMaxReplicaCount(112));
+    SimulatedClient client = startClient();
+    SimulatedConsumer stoppedConsumer = openConsumer(client);
+    List<SimulatedWriter> writers = openAll(client, listLogs(LOG_COUNT));
+    writers.forEach(writer -> commitRecords(writer, 1));
+    for (int round = 0; round < 2; round++) {
+      writers = openAll(client, listLogs(LOG_COUNT));
+      for (SimulatedWriter writer : writers) {
+        commitRecords(writer, 1);
+        waitForValue(writer.truncateLog(writer.getCommittedEndSequence()));
+      }
+    }
+    storeUnregisteredCursors(60);
+    assertThat(getVoter(ZONE_A).getGauges().replicaLimitUsedRatio()).isGreaterThan(7.0 / 8);
+
+    waitForValue(commitAllLogs(stoppedConsumer));
+
+    waitUntil(() -> getVoter(ZONE_A).getGauges().replicaLimitUsedRatio() < 0.75);
+  }
+
+  @RepeatedTest(2)
+  void cursorsWithinTheirBudgetStopNoTakeoverAppendOrNewLog() {
+    startCluster(createLargeSettings(1).withMaxReplicaCount(60));
+    SimulatedClient client = startClient();
+    openAll(client, listLogs(LOG_COUNT)).forEach(writer -> commitRecords(writer, 1));
+    double usedRatio = getVoter(ZONE_A).getGauges().replicaLimitUsedRatio();
+
+    storeUnregisteredCursors(29);
+
+    openAll(client, listLogs(1)).forEach(writer -> commitRecords(writer, 1));
+    commitRecords(openWriter(), 1);
+    assertThat(usedRatio).isGreaterThan(0.8);
+    // The final check would add a segment to every log, which exceeds the replica limit.
     expectsProgress = false;
   }
 
@@ -165,6 +207,24 @@ class CursorLimitScenarioTest extends ConsumerScenario {
     waitUntil(cluster::hasAllVoters);
 
     assertThat(pageSizesBytes).isNotEmpty().allMatch(sizeBytes -> sizeBytes < 5 << 18);
+  }
+
+  /** Bypasses the limit, as a node of 0.3.0 does. */
+  private void storeUnregisteredCursors(int cursorCountPerLog) {
+    Cursors cursors =
+        IntStream.rangeClosed(1, cursorCountPerLog)
+            .mapToObj(consumerId -> Cursors.of(consumerId, 1))
+            .reduce(Cursors::mergeWith)
+            .orElseThrow();
+    for (LogHistory target : listLogs(LOG_COUNT)) {
+      QuorumLogId id = cluster.getState().getMetadataLogId(LogName.of(target.getName()));
+      sendRequest(
+          new Synchronize(
+              0, 0, List.of(new ReplicaSummary(id, ReplicaState.EMPTY.withCursors(cursors)))));
+    }
+    waitUntil(
+        () ->
+            cluster.listNodes().stream().allMatch(node -> countLogsWithCursors(node) == LOG_COUNT));
   }
 
   private void commitAndDropConsumer() {
