@@ -14,3 +14,9 @@ It must still exceed every history below R2, and the next rebuild must exceed R2
 
 **Tests.** `RebuildOrderTest.refusesDelayedWriteOfEarlierRebuild` shows that the nodes refuse R1, rebuild above R2 and keep all records. `DelayedRebuildOracleTest` shows the limits of the exception.
 Seed 58120276 passes on its commit with this change alone.
+
+## The same message after a repeated initialization
+
+Seed 1130 on 3ff7a56b has another cause, also in the oracle. The only node that had ever stored a state lost its disk, and the store was erased after two unread rebuilds. The simulated operator therefore repeated `cluster init`.
+The real command creates a new cluster id, but the simulator keeps it, so the oracle required the new cluster's first rebuild to exceed those of the earlier cluster. It now exempts exactly the states written before that initialization.
+The seed passes on its commit with the two oracle changes alone.

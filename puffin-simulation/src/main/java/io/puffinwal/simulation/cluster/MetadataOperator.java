@@ -71,6 +71,7 @@ final class MetadataOperator {
                     node.isRetired()
                         || (node.isUp() && node.getStore().getNodeMetadata().length == 0))) {
       // No node has served, so the operator initializes the cluster again and restarts them.
+      cluster.getOracle().recordInitialization();
       cluster.listNodes().forEach(SimulatedNode::crash);
       cluster.listNodes().forEach(SimulatedNode::start);
       cluster.restoreMetadata(

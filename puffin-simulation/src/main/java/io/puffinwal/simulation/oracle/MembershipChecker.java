@@ -11,9 +11,11 @@ import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ final class MembershipChecker {
 
   /** The former {@link #lostHeads}, which a delayed rebuild must exceed too. */
   private final List<ClusterState> mergedHeads = new ArrayList<>();
+
+  /** The states before a repeated {@code cluster init}, which belong to another cluster. */
+  private final Set<ClusterState> foreignStates = new HashSet<>();
 
   private @Nullable ClusterState state;
   long rebuiltVersion;
@@ -89,6 +94,10 @@ final class MembershipChecker {
                 : log.restoredGeneration;
       }
     }
+  }
+
+  void markStatesForeign() {
+    statesByVersion.values().forEach(foreignStates::addAll);
   }
 
   void addQuorumLog(QuorumLogHistory log) {
@@ -155,6 +164,9 @@ final class MembershipChecker {
       Membership membership = rebuilt.getMembership(partition);
       oracle.scheduler.writeTrace("   partition", partition, describeMembership(membership));
       for (ClusterState head : heads) {
+        if (foreignStates.contains(head)) {
+          continue;
+        }
         oracle.require(
             rebuilt.version() > head.version()
                 && rebuilt.tombstoneGeneration() >= head.tombstoneGeneration()

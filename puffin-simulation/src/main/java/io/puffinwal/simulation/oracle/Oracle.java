@@ -37,7 +37,7 @@ public final class Oracle {
   private final Map<QuorumLogId, QuorumLogHistory> quorumLogById = new LinkedHashMap<>();
   private final Set<QuorumLogId> usedEpochIds = new HashSet<>();
   boolean hasTrustRequest;
-  final RebuildOrder rebuildOrder = new RebuildOrder();
+  RebuildOrder rebuildOrder = new RebuildOrder();
   private final Map<Host, DiskHistory> diskByHost = new LinkedHashMap<>();
   private final Map<RarePath, long[]> countByPath = new EnumMap<>(RarePath.class);
   private final MembershipChecker membershipChecker = new MembershipChecker(this);
@@ -135,6 +135,12 @@ public final class Oracle {
   /** R22: returns true once an operator has run a command that can make a running node copy. */
   public boolean mayHaveGivenUpState() {
     return hasTrustRequest || getRebuiltVersion() > 0;
+  }
+
+  /** Records a repeated {@code cluster init}, whose rebuilds need not exceed any earlier state. */
+  public void recordInitialization() {
+    membershipChecker.markStatesForeign();
+    rebuildOrder = new RebuildOrder();
   }
 
   /** Records that no node holds a state that the metadata store has lost. */
