@@ -96,11 +96,14 @@ class MetadataRestoreScenarioTest extends Scenario {
     AppendHistory append = commitRecords(writer, 1).getFirst();
     Runnable endNodeOutage = cluster.getMetadata().addOutage(node.getHost()::equals);
     dropMessages(matchType(MessageType.NODE_METADATA));
-    waitForTombstoneGenerations(1);
+    raiseTombstoneGeneration(1);
     var backup = cluster.getMetadata().copyValues();
-    waitForTombstoneGenerations(2);
+    raiseTombstoneGeneration(2);
     cluster.getMetadata().addOutage(host -> !host.equals(node.getHost()));
+    // Anti-entropy delivers the tombstone, together with the peers' tombstone generation.
+    disconnect(writer.getClient(), ZONE_B);
     waitForValue(writer.deleteLog());
+    waitUntil(() -> findReplica(node, append).getState().isDeleted());
 
     cluster.restoreMetadata(backup);
     endNodeOutage.run();
@@ -109,9 +112,11 @@ class MetadataRestoreScenarioTest extends Scenario {
     assertThat(findReplica(node, append).getState().isDeleted()).isTrue();
   }
 
-  private void waitForTombstoneGenerations(int count) {
-    long generation = cluster.getState().tombstoneGeneration() + count;
-    waitUntil(() -> cluster.getState().tombstoneGeneration() >= generation);
+  /** Does not wait for the controller, which would first remove a voter that has no session. */
+  private void raiseTombstoneGeneration(int count) {
+    cluster.changeState(
+        state -> state.withTombstoneGeneration(state.tombstoneGeneration() + count));
+    runMillis(100);
   }
 
   /** Returns a task that restores the present content, which {@code nodes} then cannot read. */
