@@ -11,3 +11,13 @@ Found by independent testers (models), client and core parts. A writer's clock w
 **Cost.** One more round trip for such an open. On a path that always takes longer, the error is one second plus that round trip.
 
 **Test.** `TimestampAccuracyScenarioTest.slowOpenWithAWrongClockShiftsNoTimestamp`.
+
+## A query per open amplified an overload
+
+In an overload every open is slow, so every open added a query, and `MassOpenScenarioTest.completesEveryOpenAfterAShortLossOfQuorum` timed out. It passes without those queries.
+
+**Fix.** `ReferenceClock` keeps an event loop's last estimate from a fast round with an agreeing quorum, for one minute. A slow open whose grants agree uses it instead of the wall clock, and sends no query. The grants still bound the result. Estimates of slow rounds are not kept, because their error would spread to other opens.
+
+**Cost.** A client with no such estimate in the last minute still queries for each slow open, until one round is fast. Not measured: a mass takeover on real nodes.
+
+**Test.** `TimestampAccuracyScenarioTest.slowOpenReusesARecentClockEstimate`.

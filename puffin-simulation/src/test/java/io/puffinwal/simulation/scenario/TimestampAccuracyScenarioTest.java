@@ -36,6 +36,25 @@ class TimestampAccuracyScenarioTest extends DirectClientScenario {
     }
   }
 
+  @RepeatedTest(2)
+  void slowOpenReusesARecentClockEstimate() {
+    startCluster(1);
+    scheduler.skipWallClockTime(Duration.ofDays(1));
+    for (int seconds : new int[] {3600, 5, -3600}) {
+      SimulatedClient owner = startClient();
+      owner.getProcess().shiftWallClock(Duration.ofSeconds(seconds));
+      PuffinClient client = connectClient(owner.getProcess());
+      waitForResult(client.openWriter("first" + seconds));
+      dropMessages(matchSender(owner).and(matchType(MessageType.GET_STATUS)));
+      Runnable heal = disconnect(owner, ZONE_B, ZONE_C);
+      CompletableFuture<LogWriter> open = client.openWriter("log" + seconds);
+      runMillis(6_000);
+      heal.run();
+
+      assertHasCurrentTime(connectClient(), waitForResult(open));
+    }
+  }
+
   @RepeatedTest(SEED_COUNT)
   void wrongClocksOfTheWriterAndOneNodeShiftNoTimestamp() {
     startCluster(1);

@@ -31,7 +31,16 @@ record ClockEstimate(LogClock clock, boolean isPrecise, boolean hasQuorum, boole
    */
   static ClockEstimate computeEstimate(
       EventLoop loop, long sentNanos, List<Vote<StatusResponse>> votes, int quorumSize) {
-    Instant now = loop.getWallClockTime();
+    return computeEstimate(loop, loop.getWallClockTime(), sentNanos, votes, quorumSize);
+  }
+
+  /** Uses {@code now} instead of this process's wall clock. */
+  static ClockEstimate computeEstimate(
+      EventLoop loop,
+      Instant now,
+      long sentNanos,
+      List<Vote<StatusResponse>> votes,
+      int quorumSize) {
     long nowNanos = loop.getNanoTime();
     long localMillis = now.toEpochMilli();
     long intervalMillis = 1000 + (nowNanos - sentNanos) / LogClock.NANOS_PER_MILLI;

@@ -1,6 +1,5 @@
 package io.puffinwal.client.internal.writer;
 
-import io.puffinwal.client.internal.append.LogClock;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.QuorumCall;
@@ -23,12 +22,13 @@ final class ClockQuery extends QuorumCall<StatusResponse> {
 
   private final GetStatus request;
   private final int roundCount;
-  private final Consumer<LogClock> onClock;
+  private final Consumer<ClockEstimate> onEstimate;
   private final long startNanos;
   private @Nullable ClockEstimate estimate;
 
-  ClockQuery(ClusterView cluster, Scope scope, GetStatus request, Consumer<LogClock> onClock) {
-    this(cluster, scope, request, 1, onClock);
+  ClockQuery(
+      ClusterView cluster, Scope scope, GetStatus request, Consumer<ClockEstimate> onEstimate) {
+    this(cluster, scope, request, 1, onEstimate);
   }
 
   private ClockQuery(
@@ -36,11 +36,11 @@ final class ClockQuery extends QuorumCall<StatusResponse> {
       Scope scope,
       GetStatus request,
       int roundCount,
-      Consumer<LogClock> onClock) {
+      Consumer<ClockEstimate> onEstimate) {
     super(cluster, scope, request.id().partition(), StatusResponse.class);
     this.request = request;
     this.roundCount = roundCount;
-    this.onClock = onClock;
+    this.onEstimate = onEstimate;
     startNanos = cluster.getLoop().getNanoTime();
   }
 
@@ -76,9 +76,9 @@ final class ClockQuery extends QuorumCall<StatusResponse> {
   private void finishRound(ClockEstimate result) {
     finish();
     if (result.isPrecise() || result.isLocalTime() || roundCount == MAX_ROUND_COUNT) {
-      onClock.accept(result.clock());
+      onEstimate.accept(result);
     } else {
-      new ClockQuery(cluster, scope, request, roundCount + 1, onClock).start();
+      new ClockQuery(cluster, scope, request, roundCount + 1, onEstimate).start();
     }
   }
 }

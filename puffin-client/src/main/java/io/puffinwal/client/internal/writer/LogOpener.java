@@ -308,11 +308,24 @@ final class LogOpener {
       ClockEstimate estimate =
           ClockEstimate.computeEstimate(
               cluster.getLoop(), startNanos, grants, route.getQuorumSize());
+      Consumer<ClockEstimate> onEstimate =
+          result -> {
+            context.referenceClock().recordEstimate(result);
+            recoverLog(grants, result.clock());
+          };
+      Instant referenceTime = context.referenceClock().findCurrentTime();
       if (estimate.isConclusive()) {
-        recoverLog(grants, estimate.clock());
+        onEstimate.accept(estimate);
+      } else if (estimate.hasQuorum() && referenceTime != null) {
+        // The grants still bound the result, in case the monotonic clock has stopped or stepped.
+        recoverLog(
+            grants,
+            ClockEstimate.computeEstimate(
+                    cluster.getLoop(), referenceTime, startNanos, grants, route.getQuorumSize())
+                .clock());
       } else {
         GetStatus request = new GetStatus(metadataLogId, tombstoneGeneration);
-        new ClockQuery(cluster, scope, request, result -> recoverLog(grants, result)).start();
+        new ClockQuery(cluster, scope, request, onEstimate).start();
       }
     }
 

@@ -81,7 +81,8 @@ public final class WriteService implements Watcher {
             memoryWaiters,
             new LinkedHashMap<>(),
             placement,
-            new HashSet<>());
+            new HashSet<>(),
+            new ReferenceClock(cluster.getLoop()));
     cluster.setSlowLogsHandler(new SlowLogReporter(cluster.getLoop(), logs)::handleRequest);
     cluster.addWatcher(memoryWaiters);
     cluster.addWatcher(this);

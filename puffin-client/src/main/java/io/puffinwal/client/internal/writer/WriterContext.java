@@ -18,4 +18,5 @@ record WriterContext(
     AdmissionQueue memoryWaiters,
     Map<Integer, LeaseRenewer> leaseRenewers,
     Placement placement,
-    Set<Scope> rollingScopes) {}
+    Set<Scope> rollingScopes,
+    ReferenceClock referenceClock) {}
