@@ -11,6 +11,7 @@ import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.ReplicaPage;
+import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.server.metadata.Lineage;
@@ -180,6 +181,21 @@ final class JoinSource {
         this::handlePage);
   }
 
+  private void addState(ReplicaSummary summary) {
+    ReplicaState own = ReplicaTable.getStateOrEmpty(context.table().findReplica(summary.id()));
+    states.put(summary.id(), shareCursors(summary.state(), own));
+  }
+
+  /**
+   * Returns a state equal to {@code state}, which references the cursors of {@code own} if they are
+   * equal. The replica limit allows for one copy of them, and not for one per source.
+   */
+  static ReplicaState shareCursors(ReplicaState state, ReplicaState own) {
+    return !state.cursors().isEmpty() && state.cursors().equals(own.cursors())
+        ? state.withCursors(own.cursors())
+        : state;
+  }
+
   private void handlePage(Message response) {
     if (response instanceof ReplicaPage page
         && page.result() == Result.OK
@@ -190,7 +206,7 @@ final class JoinSource {
       }
       context.table().raiseTombstoneGeneration(page.tombstoneGeneration());
       damagedTailIds.addAll(page.damagedTailIds());
-      page.replicas().forEach(summary -> states.put(summary.id(), summary.state()));
+      page.replicas().forEach(this::addState);
       if (page.hasMore()
           && (lastName == null || page.replicas().getLast().id().name().compareTo(lastName) < 0)) {
         requestPage(List.of(page.replicas().getLast().id()));
