@@ -243,9 +243,14 @@ final class Controller {
   /** Planning takes milliseconds of the event loop, so a plan without moves is not repeated. */
   private ClusterState movePartitions(
       ClusterState state, Map<String, NodeAssessment> assessments, boolean isBalanceDue) {
+    boolean isAnyNodeFull = assessments.values().stream().anyMatch(NodeAssessment::isFull);
     PlacementInput input =
         new PlacementInput(
-            state, assessments.values().stream().map(NodeAssessment::withoutRate).toList());
+            state,
+            assessments.values().stream()
+                .map(NodeAssessment::withoutRate)
+                .map(assessment -> isAnyNodeFull ? assessment : assessment.withoutByteCounts())
+                .toList());
     if (input.equals(settledInput)) {
       return state;
     }

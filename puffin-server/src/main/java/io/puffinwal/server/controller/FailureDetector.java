@@ -270,7 +270,9 @@ final class FailureDetector {
               report != null && PartitionPlanner.hasFreeSpace(report),
               verdict.isLagging(),
               observation.condition == NodeInfo.Condition.SLOW ? verdict.severity() : 0,
-              report == null ? 0 : report.writtenBytesPerSecond()));
+              report == null ? 0 : report.writtenBytesPerSecond(),
+              report == null ? 0 : report.liveBytes(),
+              report == null ? 0 : report.capacityBytes()));
     }
   }
 

@@ -26,11 +26,14 @@ public record NodeAssessment(
     boolean hasFreeSpace,
     boolean isLagging,
     double severity,
-    long writtenBytesPerSecond)
+    long writtenBytesPerSecond,
+    long liveBytes,
+    long capacityBytes)
     implements NodeAssessmentBuilder.With {
   /** A node about which there is no observation. */
   public static final NodeAssessment UNKNOWN =
-      new NodeAssessment(NodeInfo.Condition.HEALTHY, true, true, false, false, false, false, 0, 0);
+      new NodeAssessment(
+          NodeInfo.Condition.HEALTHY, true, true, false, false, false, false, 0, 0, 0, 0);
 
   public boolean isHealthy() {
     return condition == NodeInfo.Condition.HEALTHY && !isSuspect;
@@ -43,12 +46,17 @@ public record NodeAssessment(
     return withWrittenBytesPerSecond(0);
   }
 
+  /** Returns a copy without the byte counts, which matter only while a node is full. */
+  public NodeAssessment withoutByteCounts() {
+    return withLiveBytes(0).withCapacityBytes(0);
+  }
+
   /** Returns true if the node can be expected to answer, even if slowly. */
   boolean isResponsive() {
     return condition != NodeInfo.Condition.DOWN && !isSuspect;
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return condition == NodeInfo.Condition.FULL;
   }
 

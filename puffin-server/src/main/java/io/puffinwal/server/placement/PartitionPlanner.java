@@ -18,13 +18,16 @@ import java.util.function.Predicate;
  *
  * <p>A voter that still accepts records is removed only while every other zone of the partition has
  * a voter that is healthy or no slower. One that is down is removed only if a substitute can join,
- * or the other zones have a quorum.
+ * or the other zones have a quorum. A full node's partition moves only to a node with space for it.
  */
 public final class PartitionPlanner {
   /** The most partitions that one call of {@link #balancePartitions} moves in one zone. */
   static final int MAX_PACED_MOVES = 32;
 
   private static final double MAX_RECEIVER_SPACE_FRACTION = 0.75;
+
+  /** The limit for a partition without a quorum. A node is full at about 0.9. */
+  private static final double MAX_QUORUM_RECEIVER_SPACE_FRACTION = 0.85;
 
   private PartitionPlanner() {}
 
@@ -162,7 +165,7 @@ public final class PartitionPlanner {
     return partitions.equals(state.partitions()) ? state : state.withPartitions(partitions);
   }
 
-  /** No limit on substitution applies, because these partitions commit nothing until they move. */
+  /** Only space limits these moves, because these partitions commit nothing until they move. */
   private static void restoreQuorums(ZonePlan plan, ZonePlan.Node node) {
     // A full node serves reads and truncations, so it is an improvement over one that is down.
     Predicate<ZonePlan.Node> isImprovement =
@@ -175,7 +178,13 @@ public final class PartitionPlanner {
     }
     for (int partition : node.listPartitions()) {
       if (plan.needsSubstituteForQuorum(partition)) {
-        plan.findCheapestNode(partition, isImprovement)
+        plan.findCheapestNode(
+                partition,
+                isImprovement.and(
+                    target ->
+                        node.assessment.isDown()
+                            || plan.hasSpaceForPartition(
+                                target, partition, MAX_QUORUM_RECEIVER_SPACE_FRACTION)))
             .ifPresent(target -> plan.movePartition(partition, target));
       }
     }
@@ -197,7 +206,13 @@ public final class PartitionPlanner {
     for (int partition : node.listPartitions()) {
       if (!plan.getMember(partition).isVoter()
           || (isDown ? plan.canOtherZonesServeJoin(partition) : plan.canSpareVoter(partition))) {
-        plan.findSubstitute(partition, isImprovement)
+        plan.findSubstitute(
+                partition,
+                isImprovement.and(
+                    target ->
+                        !assessment.isFull()
+                            || plan.hasSpaceForPartition(
+                                target, partition, MAX_RECEIVER_SPACE_FRACTION)))
             .ifPresent(target -> plan.movePartition(partition, target));
       }
     }

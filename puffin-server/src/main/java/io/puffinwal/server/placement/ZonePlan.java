@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The assignment of one zone's partitions to its nodes while moves are being chosen. */
 final class ZonePlan {
@@ -39,6 +40,12 @@ final class ZonePlan {
 
     /** The write rate, adjusted for the moves so far as if a node's partitions were equal. */
     private double estimatedBytesPerSecond;
+
+    /** The number of partitions for which {@link #holdsHistory} is true. */
+    private int storedPartitionCount;
+
+    /** The estimated size of its partitions that another node of the zone has yet to release. */
+    private double incomingBytes;
 
     private Node(NodeInfo info, NodeAssessment assessment) {
       this.info = info;
@@ -91,6 +98,9 @@ final class ZonePlan {
     for (int partition = 0; partition < partitions.size(); partition++) {
       getAssignee(partition).partitions.set(partition);
     }
+    if (listNodes().stream().anyMatch(node -> node.assessment.isFull())) {
+      initializeIncomingBytes();
+    }
     long activeCount =
         listNodes().stream()
             .filter(node -> !node.isDraining())
@@ -121,6 +131,17 @@ final class ZonePlan {
   boolean holdsHistory(Node node, int partition) {
     return getMember(partition).nodeId().equals(node.info.id())
         || partitions.get(partition).formerNodeIds().contains(node.info.id());
+  }
+
+  /**
+   * Returns true if {@code target} stays below {@code maxSpaceFraction} of its capacity after it
+   * has copied the partition and those that it was given before. Requires a full node in the zone.
+   */
+  boolean hasSpaceForPartition(Node target, int partition, double maxSpaceFraction) {
+    return (double) target.assessment.liveBytes()
+            + target.incomingBytes
+            + estimateIncomingBytes(target, partition)
+        < maxSpaceFraction * (double) target.assessment.capacityBytes();
   }
 
   /**
@@ -204,11 +225,47 @@ final class ZonePlan {
     double partitionBytesPerSecond =
         source.estimatedBytesPerSecond / source.partitions.cardinality();
     source.estimatedBytesPerSecond -= partitionBytesPerSecond;
+    source.incomingBytes -= estimateIncomingBytes(source, partition);
     source.partitions.clear(partition);
+    target.incomingBytes += estimateIncomingBytes(target, partition);
     target.estimatedBytesPerSecond += partitionBytesPerSecond;
     target.partitions.set(partition);
     target.receivedCount++;
     partitions.set(partition, partitions.get(partition).removeVoter(zoneIndex, target.info.id()));
+  }
+
+  private void initializeIncomingBytes() {
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      listHistoryHolders(partition).forEach(node -> node.storedPartitionCount++);
+    }
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      Node assignee = getAssignee(partition);
+      assignee.incomingBytes += estimateIncomingBytes(assignee, partition);
+    }
+  }
+
+  /** Nodes report only their total size, so a node's partitions count as equal. */
+  private double estimateIncomingBytes(Node target, int partition) {
+    double bytes = 0;
+    for (Node holder : listHistoryHolders(partition)) {
+      if (!holder.info.id().equals(target.info.id())) {
+        bytes =
+            Math.max(
+                bytes,
+                (double) holder.assessment.liveBytes() / Math.max(1, holder.storedPartitionCount));
+      }
+    }
+    return bytes;
+  }
+
+  /** Returns the nodes for which {@link #holdsHistory} is true. */
+  private List<Node> listHistoryHolders(int partition) {
+    return Stream.concat(
+            Stream.of(getMember(partition).nodeId()),
+            partitions.get(partition).formerNodeIds().stream())
+        .map(nodeById::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Weighs partitions and write rate equally: writers with affinity load few partitions. */

@@ -108,7 +108,8 @@ class PartitionPlannerTest {
     createCluster(3, 2, 16);
     assessments.put(
         "a2",
-        new NodeAssessment(Condition.HEALTHY, false, false, false, false, false, false, 0, 0));
+        new NodeAssessment(
+            Condition.HEALTHY, false, false, false, false, false, false, 0, 0, 80, 100));
     setEvictable("a1", Condition.FULL);
     assertThat(PartitionPlanner.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
   }
@@ -161,6 +162,34 @@ class PartitionPlannerTest {
   }
 
   @Test
+  void movesNothingInClusterThatFillsEvenly() {
+    createCluster(3, 2, 32);
+    List.of("a1", "b1", "c1").forEach(this::setFull);
+    List.of("a2", "b2", "c2").forEach(nodeId -> setLivePercent(nodeId, 84));
+
+    assertThat(PartitionPlanner.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
+  }
+
+  /** Each of a1's 16 partitions has 5.5% of a node's capacity. */
+  @ParameterizedTest
+  @CsvSource({"HEALTHY,4", "FULL,6"})
+  void movesOnlyPartitionsOfFullNodeThatFitOnSubstitute(
+      Condition otherZoneCondition, int expectedMoveCount) {
+    createCluster(3, 2, 32);
+    if (otherZoneCondition == Condition.FULL) {
+      List.of("b1", "b2").forEach(this::setFull);
+    }
+    setFull("a1");
+    setLivePercent("a2", 50);
+
+    for (int round = 0; round < 3; round++) {
+      replaceNodes();
+      assertThat(countPartitions("a2")).isEqualTo(16 + expectedMoveCount);
+      state = completeJoins(state, nodeId -> true);
+    }
+  }
+
+  @Test
   void drainsNodesOfTwoZonesWithoutVacatingBoth() {
     createCluster(3, 3, 300);
     for (String nodeId : List.of("a1", "b1")) {
@@ -207,12 +236,24 @@ class PartitionPlannerTest {
     assessments.put(
         nodeId,
         new NodeAssessment(
-            Condition.HEALTHY, false, false, false, false, true, false, 0, bytesPerSecond));
+            Condition.HEALTHY, false, false, false, false, true, false, 0, bytesPerSecond, 0, 100));
   }
 
   private void setEvictable(String nodeId, Condition condition) {
     assessments.put(
-        nodeId, new NodeAssessment(condition, false, false, true, false, true, false, 0, 0));
+        nodeId,
+        new NodeAssessment(condition, false, false, true, false, true, false, 0, 0, 0, 100));
+  }
+
+  private void setFull(String nodeId) {
+    setEvictable(nodeId, Condition.FULL);
+    setLivePercent(nodeId, 88);
+  }
+
+  private void setLivePercent(String nodeId, long percent) {
+    assessments.computeIfPresent(
+        nodeId,
+        (_, assessment) -> assessment.withLiveBytes(percent).withHasFreeSpace(percent < 75));
   }
 
   private void replaceNodes() {

@@ -124,6 +124,29 @@ class FailedNodeScenarioTest extends Scenario {
     full.getDisk().setVolumeBytes(1L << 40);
   }
 
+  /** Until the substitute has joined, a restart in another zone waits for the silent voter. */
+  @RepeatedTest(SEED_COUNT)
+  void joinDoesNotWaitForSilentVoterAfterItsTailIsDeleted() {
+    startWriter(2);
+    SimulatedNode substitute = getSpare(ZONE_A);
+    Runnable resumeRepair = suspendRepair();
+    Runnable resumeAppends = disconnect(writer.getClient(), ZONE_A, ZONE_C);
+    sendRecords(writer, RECORD_COUNT);
+    HeldMessages tailReads =
+        holdMessages(matchType(MessageType.READ).and(delivery -> delivery.sender() == substitute.getProcess()));
+    getVoter(ZONE_A).getProcess().pause();
+    waitUntil(() -> tailReads.getCount() > 0);
+    resumeRepair.run();
+    resumeAppends.run();
+    waitForValue(openWriter().deleteLog());
+    runMillis(100);
+
+    tailReads.release();
+    runMillis(500);
+
+    assertThat(getVoter(ZONE_A)).isSameAs(substitute);
+  }
+
   @RepeatedTest(SEED_COUNT)
   void zoneLossAfterCleanStopDoesNotStopCommits() {
     startWriter(2);
@@ -334,6 +357,25 @@ class FailedNodeScenarioTest extends Scenario {
     stopZone(ZONE_C);
     getVoter(ZONE_A).crash();
     getVoter(ZONE_A).start();
+
+    commitRecords(writer, RECORD_COUNT);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value =
+          "R21: a node that was excluded for a stalled disk needs a witness in both other zones",
+      withExceptions = AssertionError.class)
+  void stalledDiskRecoversAsAnotherZoneFails() {
+    startWriter(1);
+    SimulatedNode stalled = getVoter(ZONE_C);
+    stalled.getDisk().stallOperations();
+    commitRecords(writer, RECORD_COUNT);
+    runMillis(5000);
+
+    stopZone(ZONE_B);
+    stalled.getDisk().resumeOperations();
 
     commitRecords(writer, RECORD_COUNT);
   }
