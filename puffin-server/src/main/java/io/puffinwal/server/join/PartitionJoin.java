@@ -156,7 +156,7 @@ final class PartitionJoin {
     List<JoinSource> complete = selectSources(JoinSource.Status.COMPLETE);
     List<JoinSource> reading = selectSources(JoinSource.Status.READING);
     if (!isSufficient(sourceMembership, complete)) {
-      if (reading.isEmpty()) {
+      if (reading.isEmpty() || shouldRestartAttempt(reading)) {
         listener.handleResult(this, false);
       }
       return;
@@ -169,6 +169,13 @@ final class PartitionJoin {
       merge = new Merge(complete);
       merge.start();
     }
+  }
+
+  /** A new attempt reads the discarded sources again, so it need not await a silent source. */
+  private boolean shouldRestartAttempt(List<JoinSource> readingSources) {
+    return !selectSources(JoinSource.Status.DISCARDED).isEmpty()
+        && readingSources.stream()
+            .noneMatch(source -> availability.isWorking(source.getEntry().nodeId()));
   }
 
   private boolean isSufficient(Membership assumedMembership, List<JoinSource> completeSources) {

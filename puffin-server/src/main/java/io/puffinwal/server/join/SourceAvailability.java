@@ -68,7 +68,7 @@ final class SourceAvailability {
     return node == null || node.condition() == NodeInfo.Condition.DOWN;
   }
 
-  private boolean isWorking(String nodeId) {
+  boolean isWorking(String nodeId) {
     return isResponsive(nodeId) && !isDown(nodeId);
   }
 
