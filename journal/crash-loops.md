@@ -11,6 +11,9 @@ balancing until it has run for the same time. A node's return extends its neighb
 
 **Tests:** in `FailedNodeScenarioTest`, `crashLoopWithLongGapsEndsInSubstitution`, `crashLoopWithShortGapsEndsInSubstitution` and `flappingNodeDoesNotPostponeSubstitutionOfStoppedNeighbor`.
 
+**The controller itself.** The test with short gaps later failed in the seeds in which the node was the controller. Each start sent heartbeats in time, so it kept the role, and each start discarded its observations.
+Another node now claims the role at the controller's second restart in one term. Test: `crashLoopingControllerLosesItsRole`.
+
 **Cost.** None in normal operation. A new controller starts the timeout again.
 
 **Rejected:** marking the node `DOWN`. It may be the only node of its zone, and a quorum can use it whenever it runs.

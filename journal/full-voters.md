@@ -7,8 +7,8 @@
 **Cause.** `PartitionPlanner.restoreQuorums` covered only nodes that are down, and an eviction needs healthy voters in all other zones. Two full voters of one partition blocked each
 other's replacement in the same way.
 
-**Fix.** A partition needs a substitute if the other zones' nodes that accept records are no quorum. Any node of the zone that answers and is not full may take it. Nodes with free space come first.
+**Fix.** A partition needs a substitute if the other zones' nodes that accept records are no quorum. A node of the zone that answers and [has space](full-clusters.md) may take it. Nodes with free space come first.
 
 **Tests:** `FailedNodeScenarioTest.fullNodeIsReplacedWhileZoneIsDown` and `PartitionPlannerTest.replacesOneOfTwoFullVotersOfPartition`.
 
-**Cost.** A substitute that is more than three quarters full can fill up while it copies the history. The manual already exempted partitions without a quorum from that limit.
+**Cost.** The first version accepted any node that was not full, which [kept a full cluster full](full-clusters.md).

@@ -32,6 +32,15 @@ with a latency sample. No barrier excluded it, and joins waited for its answer, 
 A disk that stalls for 2.1 s loses its voters and needs a join, also in a zone with one node. An idle node writes two copies of the cluster state per second. A stalled disk is
 excluded after about 3 s, or 4 s if it was idle, against about 1 s for a dead node; a restart before that is a [waiting case](waiting-cases.md). Appends do no further work.
 
+### A new waiting case
+
+An independent tester (a model), membership part, stalled the disk of c1 for 5 s, and killed b1 as it recovered. Release 0.3.0 commits on a1 and c1 at once. Now every partition waits for b1, or for `trust-disks`.
+**Still open:** `FailedNodeScenarioTest.stalledDiskRecoversAsAnotherZoneFails` is expected to fail.
+
+That test and `restartDoesNotWaitForStalledDisk` are identical until the second fault. If c1 is still a voter then, a crash of a1 waits for c1's disk. If it has been excluded, its return
+[needs both other zones](waiting-cases.md#why-the-rest-must-wait). Excluding it only once a join waits is too late: the barrier needs a quorum of voters that can write, and after a1's crash only b1 is one.
+The exclusion stays, because its window ends when c1 has rejoined, and a node that is silent for 5 s has the same one.
+
 ## Rejected, and wrong guesses
 
 - The stall timeout of 0.7 s as the bound. A zone whose only disk needs 0.7 s per write could then no longer complete a quorum.

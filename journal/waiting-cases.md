@@ -34,7 +34,9 @@ If a has run throughout, it holds every commit, and b could copy them safely. Th
 When c returns, a and c see exactly the state after b's exclusion, with both of its members present, and resume without those commits. So either b may not return without c, or a and c may not restart without b.
 No protocol permits both. R21 permits the second, because a long zone outage otherwise stops the cluster at its first restart. Release 0.2.0 permitted both, and [lost records](standbys.md).
 
-**Tests that are expected to fail:** `zoneReturnsWhileAnotherIsDown` and `nodeRestartsAsAnotherZoneFails` of `FailedNodeScenarioTest`.
+A zone that was excluded for a [stalled disk](stalled-disks.md#a-new-waiting-case) is in this case too.
+
+**Tests that are expected to fail:** `zoneReturnsWhileAnotherIsDown`, `stalledDiskRecoversAsAnotherZoneFails` and `nodeRestartsAsAnotherZoneFails` of `FailedNodeScenarioTest`.
 
 ## An unreadable tail
 

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs on every node. The node that {@link ClusterState#controllerNodeId} names raises the
  * tombstone generation, publishes conditions and moves partitions; the others claim that role when
- * its heartbeats stop. Not thread-safe.
+ * its heartbeats stop or it keeps restarting. Not thread-safe.
  *
  * <p>Every decision is computed inside a compare-and-set, from the state that it replaces and from
  * the latest observations. A deposed controller therefore changes nothing, and a decision that
@@ -48,6 +48,9 @@ final class Controller {
   /** The heartbeats after an election or a batch of starts that have an extended timeout. */
   private static final int SETTLING_HEARTBEAT_COUNT = 20;
 
+  /** A controller loses its observations at each start, so it keeps the role for only so many. */
+  private static final int MAX_CONTROLLER_RESTART_COUNT = 1;
+
   /** All that decides whether a partition moves. */
   private record PlacementInput(ClusterState state, List<NodeAssessment> assessments) {}
 
@@ -67,6 +70,9 @@ final class Controller {
 
   /** The number of running nodes that precede this one in its zone. */
   private long candidateRank;
+
+  /** The observed starts of the controller's node during its term. */
+  private int controllerRestartCount;
 
   private long tick;
   private long heartbeatTick;
@@ -132,11 +138,14 @@ final class Controller {
       heartbeatTick = tick;
       heartbeatCount = 0;
       steadyHeartbeatCount = SETTLING_HEARTBEAT_COUNT;
+      controllerRestartCount = 0;
       detector = null;
       LOGGER.info(
           "Controller changed: previous={} current={}",
           lastState.controllerNodeId(),
           state.controllerNodeId());
+    } else if (getControllerIncarnation(state) != getControllerIncarnation(lastState)) {
+      controllerRestartCount++;
     }
 
     if (state.nodes().values().stream()
@@ -190,7 +199,11 @@ final class Controller {
   }
 
   private boolean isControllerMissing(ClusterState state) {
-    if (state.controllerNodeId().isEmpty()) {
+    boolean isCrashLooping =
+        controllerRestartCount > MAX_CONTROLLER_RESTART_COUNT
+            && state.controllerNodeId().equals(lastState.controllerNodeId())
+            && !isController(state);
+    if (state.controllerNodeId().isEmpty() || isCrashLooping) {
       return monitor.hasMajorityContact();
     }
     // Shorter than the stall timeout, so that a stalled controller is replaced as fast as any node.
@@ -281,6 +294,11 @@ final class Controller {
 
   private boolean isController(ClusterState state) {
     return state.controllerNodeId().equals(nodeId);
+  }
+
+  private static long getControllerIncarnation(ClusterState state) {
+    NodeInfo controller = state.nodes().get(state.controllerNodeId());
+    return controller == null ? 0 : controller.incarnation();
   }
 
   private static void logChanges(

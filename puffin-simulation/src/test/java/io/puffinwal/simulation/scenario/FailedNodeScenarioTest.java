@@ -133,7 +133,9 @@ class FailedNodeScenarioTest extends Scenario {
     Runnable resumeAppends = disconnect(writer.getClient(), ZONE_A, ZONE_C);
     sendRecords(writer, RECORD_COUNT);
     HeldMessages tailReads =
-        holdMessages(matchType(MessageType.READ).and(delivery -> delivery.sender() == substitute.getProcess()));
+        holdMessages(
+            matchType(MessageType.READ)
+                .and(delivery -> delivery.sender() == substitute.getProcess()));
     getVoter(ZONE_A).getProcess().pause();
     waitUntil(() -> tailReads.getCount() > 0);
     resumeRepair.run();
@@ -213,6 +215,20 @@ class FailedNodeScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void crashLoopWithLongGapsEndsInSubstitution() {
     assertCrashLoopEndsInSubstitution(1500);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void crashLoopingControllerLosesItsRole() {
+    startWriter(2);
+    SimulatedNode controller = cluster.getNode(cluster.getState().controllerNodeId());
+
+    for (int restartCount = 0; restartCount < 5; restartCount++) {
+      controller.crash();
+      controller.start();
+      runMillis(300);
+    }
+
+    assertThat(cluster.getState().controllerNodeId()).isNotEqualTo(controller.getId());
   }
 
   @RepeatedTest(SEED_COUNT)
