@@ -16,3 +16,5 @@ of the zone has yet to release, so later rounds and a new controller count the m
 A zone that is already overcommitted has no new way back: it needs a deeper truncation or a further node. While a node is full, the controller plans again whenever a node's size changes.
 
 **Rejected:** requiring only that the receiver is below 75% before the move. It would still receive a whole node's records.
+Counting every node as having at least an even share of partitions: the tester's script then failed, probably because a writer with affinity fills few partitions, which that estimate makes too small.
+Instead, an empty node takes one partition of any size, so that a node that stays full can give up its last ones.

@@ -31,6 +31,9 @@ final class ZonePlan {
   /** Disks whose latencies differ by less than this factor count as equally slow. */
   private static final int SEVERITY_TOLERANCE_FACTOR = 2;
 
+  /** A node below this fraction takes one partition of any size, since the size is an estimate. */
+  private static final double EMPTY_SPACE_FRACTION = 0.01;
+
   /** A node of the zone and the partitions that it votes in or is to join. */
   static final class Node {
     final NodeInfo info;
@@ -138,10 +141,11 @@ final class ZonePlan {
    * has copied the partition and those that it was given before. Requires a full node in the zone.
    */
   boolean hasSpaceForPartition(Node target, int partition, double maxSpaceFraction) {
-    return (double) target.assessment.liveBytes()
-            + target.incomingBytes
-            + estimateIncomingBytes(target, partition)
-        < maxSpaceFraction * (double) target.assessment.capacityBytes();
+    double assignedBytes = (double) target.assessment.liveBytes() + target.incomingBytes;
+    double capacityBytes = (double) target.assessment.capacityBytes();
+    return assignedBytes < EMPTY_SPACE_FRACTION * capacityBytes
+        || assignedBytes + estimateIncomingBytes(target, partition)
+            < maxSpaceFraction * capacityBytes;
   }
 
   /**
