@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.ReplicaState;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JoinSourceTest {
   private final ReplicaState own = ReplicaState.EMPTY.withCursors(Cursors.of(1, 5));
@@ -17,6 +18,18 @@ class JoinSourceTest {
 
     assertThat(shared).isEqualTo(source);
     assertThat(shared.cursors()).isSameAs(own.cursors());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A join holds cursors that differ from the node's own once per source",
+      withExceptions = AssertionError.class)
+  void keepsOneCopyOfCursorsThatAdvancedDuringAnOutage() {
+    ReplicaState first = ReplicaState.EMPTY.withCursors(Cursors.of(1, 6));
+    ReplicaState second = ReplicaState.EMPTY.withCursors(Cursors.of(1, 6));
+
+    assertThat(JoinSource.shareCursors(first, own).cursors())
+        .isSameAs(JoinSource.shareCursors(second, own).cursors());
   }
 
   @Test
