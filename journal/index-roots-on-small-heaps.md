@@ -28,7 +28,7 @@ A directory that 0.3.0 left with more writes after its checkpoint than the heap 
 
 ## Test
 
-`IndexMemoryTest`, `ProcessBudgetTest.leavesASmallHeapItsFixedPartBesideTheReplicas`.
+`IndexMemoryTest`, `ProcessBudgetTest.leavesASmallHeapItsFixedPartBesideTheReplicas`. `ResourceLimitsIT` required more than 80,000 logs on such a node, which is the limit that ended it. It now requires the new limit, from both sides.
 
 ## Cost
 

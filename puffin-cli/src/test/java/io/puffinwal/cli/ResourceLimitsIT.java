@@ -214,7 +214,8 @@ class ResourceLimitsIT {
     } while (!(response instanceof Failure));
 
     assertThat(((Failure) response).description()).contains("Too many logs");
-    assertThat(logCount).isGreaterThan(80_000);
+    // The documented limit for 512 MiB. Only every 1,001st seal has a response.
+    assertThat(logCount).isBetween(52_000, 52_428 + 1001);
     assertThat(((StatusResponse) executeRequest(socket, createSeal(0, 2))).result())
         .isEqualTo(Result.OK);
   }
