@@ -234,6 +234,9 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [restart-with-unusable-tls-file](restart-with-unusable-tls-file.md) | 2027-01-09 | A restart waits for usable TLS files | Holds |
 | [registration-migrated-the-state](registration-migrated-the-state.md) | 2027-01-09 | Only a starting node migrates the cluster state | Holds |
 | [oversized-consumer-migration](oversized-consumer-migration.md) | 2027-01-09 | An oversized change fails alone, and an upgrade that cannot fit is refused | Holds |
+| [delayed-rebuild-write](delayed-rebuild-write.md) | 2027-01-09 | The oracle treats a delayed rebuild as a restore, and a repeated initialization as another cluster | Holds |
+| [rebuild-ends-earlier-release](rebuild-ends-earlier-release.md) | 2027-01-09 | An unreachable node of 0.3.0 keeps its incarnation in a rebuild without a fork | Holds |
+| [stale-marks-stop-new-cluster](stale-marks-stop-new-cluster.md) | 2027-01-09 | `cluster init` resets the disk marks of an earlier cluster | Holds |
 | [cursors-after-a-fork](cursors-after-a-fork.md) | 2027-01-09 | Giving up a history gives every consumer a new id | Holds |
 | [ambiguous-segments](ambiguous-segments.md) | 2027-01-09 | After an accepted fork, joins compare the records of 0.2.0 | Holds |
 | [conflict-after-empty-takeovers](conflict-after-empty-takeovers.md) | 2027-01-09 | Epoch ranges and open segments reveal conflicts that segment lists hide | Holds |
@@ -256,6 +259,10 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [cursor-heap-limit](cursor-heap-limit.md) | 2027-01-09 | Cursors count toward the replica limit, and a drop frees them | Holds |
 | [cursor-page-size](cursor-page-size.md) | 2027-01-09 | A page of replica states counts its cursors | Holds |
 | [refusal-during-repair](refusal-during-repair.md) | 2027-01-09 | Lower bounds from all zones end a log's refusal | Holds |
+| [standby-wait-during-replay](standby-wait-during-replay.md) | 2027-01-09 | A standby's waits fail only after its tail and its replay have ended | Holds |
+| [cursor-limit-deadlock](cursor-limit-deadlock.md) | 2027-01-09 | Held segments do not count against the cursors that release them | Holds |
+| [cursors-after-upgrade](cursors-after-upgrade.md) | 2027-01-09 | Cursors have their own budget beside the replica limit | Holds |
+| [join-copies-cursors](join-copies-cursors.md) | 2027-01-09 | A join shares cursors that equal the node's own; others are still held once per source | Open |
 | [ledger-stale-error](ledger-stale-error.md) | 2027-01-09 | The ledger reports an out-of-order number only after it has verified its ownership | Holds |
 | [ledger-large-snapshot](ledger-large-snapshot.md) | 2027-01-09 | Snapshots span records, and an unresolved payment is UNKNOWN, not ERROR | Holds |
 | [feed-partial-character](feed-partial-character.md) | 2027-01-09 | The feed decodes only complete rows | Holds |
@@ -318,6 +325,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [rebalance-without-space](rebalance-without-space.md) | 2027-01-09 | A rebalance ends and names the nodes without space | Holds |
 | [waiting-cases](waiting-cases.md) | 2027-01-09 | Four windows are shorter; the remaining waits follow from the fault model | Holds |
 | [overloaded-substitutions](overloaded-substitutions.md) | 2027-01-09 | In a small simulation, substitutions under overload do not outlast it | Holds |
+| [full-clusters](full-clusters.md) | 2027-01-09 | A full node's partition moves only to a node with space for it | Partly open |
+| [discarded-join-sources](discarded-join-sources.md) | 2027-01-09 | A join restarts at once if only silent sources are pending | Holds |
 | [ignored-revocation](ignored-revocation.md) | 2027-01-09 | A valid access list applies even from a refused file | Holds |
 | [cut-limit-prefix](cut-limit-prefix.md) | 2027-01-09 | A limit's unterminated prefix is refused | Holds |
 | [cut-first-configuration](cut-first-configuration.md) | 2027-01-09 | Only a required end marker protects a first start | Holds |

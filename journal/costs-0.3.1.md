@@ -27,7 +27,8 @@ The client library's median is 5% higher, within the range of 0.3.0's runs. No o
 | p99 while the zone is down, ms | 175, 21, 18 | 3,834, 71, 53 |
 | p99 after its return, ms | 2,425, 81, 93 | 6,259, 55, 1,073 |
 
-The cause was not traced. The candidates are the further round trips of a takeover, and that a returning zone now joins during its warm-up.
+One cause was a clock query in every slow open, which a later change removed from most ([slow-open-clock](slow-open-clock.md)); the runs were not repeated after it.
+Other candidates are the further round trip of an owner's replay, and that a returning zone now joins during its warm-up.
 
 ## Availability
 

@@ -1,5 +1,7 @@
 # A full cluster stayed full after a truncation
 
+**Partly open.** In one of two runs of the final code, a zone moved nine partitions just after the truncation, overfilled their receiver and kept moving them. A fix needs each partition's size in the nodes' reports.
+
 2027-01-09
 
 **Found by** an independent tester (a model), membership part. Six nodes were filled evenly, and 30% of every log was truncated. In each zone, one node had all 32 partitions and the other none, and both stayed `FULL`.
