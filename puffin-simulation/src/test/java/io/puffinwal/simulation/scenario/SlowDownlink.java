@@ -1,0 +1,80 @@
+package io.puffinwal.simulation.scenario;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.message.Frames;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.Connection;
+import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Limits what one process receives to 2 Mbit/s, in equal shares for its busy connections. */
+final class SlowDownlink implements Network {
+  private static final Duration TICK = Duration.ofMillis(10);
+  private static final int BYTES_PER_TICK = 2_500;
+
+  private final Network endpoint;
+  private final List<ThrottledListener> listeners = new ArrayList<>();
+
+  SlowDownlink(EventLoop loop, Network endpoint) {
+    this.endpoint = endpoint;
+    loop.schedulePeriodically(TICK, this::advanceTick);
+  }
+
+  @Override
+  public Connection connect(
+      String address, TrafficClass trafficClass, ConnectionListener listener) {
+    ThrottledListener throttled = new ThrottledListener(listener);
+    listeners.add(throttled);
+    return endpoint.connect(address, trafficClass, throttled);
+  }
+
+  private void advanceTick() {
+    List<ThrottledListener> busyListeners =
+        listeners.stream().filter(listener -> !listener.frames.isEmpty()).toList();
+    busyListeners.forEach(listener -> listener.receiveBytes(BYTES_PER_TICK / busyListeners.size()));
+  }
+
+  private static final class ThrottledListener implements ConnectionListener {
+    private final ConnectionListener delegate;
+    private final ArrayDeque<ByteBuf> frames = new ArrayDeque<>();
+    private int receivedBytes;
+
+    ThrottledListener(ConnectionListener delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public void handleMessage(long requestId, Message message) {
+      ByteBuf frame = Unpooled.buffer();
+      Frames.writeFrame(frame, requestId, message);
+      frames.add(frame);
+    }
+
+    @Override
+    public void handleClose(String cause) {
+      frames.clear();
+      delegate.handleClose(cause);
+    }
+
+    void receiveBytes(int byteCount) {
+      receivedBytes += byteCount;
+      while (!frames.isEmpty() && frames.element().readableBytes() <= receivedBytes) {
+        ByteBuf frame = frames.remove();
+        receivedBytes -= frame.readableBytes();
+        Frames.readFrame(frame, delegate::handleMessage);
+      }
+      if (frames.isEmpty()) {
+        receivedBytes = 0;
+      } else {
+        delegate.handlePartialFrame(byteCount, frames.element().readableBytes());
+      }
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** PROGRESS-1: a record that needs 9 s on a reader's link reaches that reader. */
+class SlowLinkTailScenarioTest extends DirectClientScenario {
+  private static final int RECORD_BYTES = 2 << 20;
+
+  /** Simulated time. A hedged read of one copy from each voter needs 26 s. */
+  private static final int DELIVERY_TIMEOUT_MILLIS = 40_000;
+
+  private final SequenceSubscriber subscriber = new SequenceSubscriber();
+  private LogWriter writer;
+
+  @RepeatedTest(1)
+  void newTailReceivesALargeRecord() {
+    PuffinClient client = startSlowReader();
+    waitForResult(writer.appendRecord(new byte[RECORD_BYTES]));
+    client.openReader("ledger/0").tailRecords(1).subscribe(subscriber);
+    runMillis(DELIVERY_TIMEOUT_MILLIS);
+
+    assertThat(subscriber.sequences).containsExactly(1L);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "PROGRESS-1: a subscription ends while its push is still arriving",
+      withExceptions = AssertionError.class)
+  void establishedTailReceivesALargeRecord() {
+    startSlowReader().openReader("ledger/0").tailRecords(0).subscribe(subscriber);
+    runMillis(2_000);
+    assertThat(subscriber.sequences).containsExactly(0L);
+
+    waitForResult(writer.appendRecord(new byte[RECORD_BYTES]));
+    runMillis(DELIVERY_TIMEOUT_MILLIS);
+
+    assertThat(subscriber.sequences).as("after the large record").containsExactly(0L, 1L);
+  }
+
+  private PuffinClient startSlowReader() {
+    startCluster(createLargeSettings(1));
+    writer = appendToLogs(connectClient(), 1, 1).getFirst();
+    SimulatedProcess process = startClient().getProcess();
+    return connectClient(
+        process,
+        new SlowDownlink(process, network.createEndpoint(process)),
+        UnaryOperator.identity());
+  }
+}
