@@ -20,3 +20,6 @@ A zone that is already overcommitted has no new way back: it needs a deeper trun
 **Rejected:** requiring only that the receiver is below 75% before the move. It would still receive a whole node's records.
 Counting every node as having at least an even share of partitions: the tester's script then failed, probably because a writer with affinity fills few partitions, which that estimate makes too small.
 Instead, an empty node takes one partition of any size, so that a node that stays full can give up its last ones.
+
+**Still open.** An independent tester (a model), final history check, filled three zones of two 256 MiB nodes with one log and truncated 30%. In three of six runs the controller then moved most partitions of the full nodes to
+the others, all six became full, and appends still failed after a minute. From reading, the cause is the equal-size estimate above. It was not compared with 0.3.0, and the project has no test for it yet.
