@@ -391,5 +391,6 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [zookeeper-secret-file](zookeeper-secret-file.md) | 2027-01-09 | Comments are not secrets, and health checks the file | Holds |
 | [node-command-messages](node-command-messages.md) | 2027-01-09 | A drain names the nodes that it waits for; an unknown node remains an error | Holds |
 | [incomplete-node-check](incomplete-node-check.md) | 2027-01-09 | `node check` and a start share their checks | Holds |
+| [moving-logs-in-a-memory-test](moving-logs-in-a-memory-test.md) | 2027-01-09 | A test waited for records that a moving log does not send | Holds |
 | [outlived-certificates](outlived-certificates.md) | 2027-01-09 | Connections end with their certificates, and metrics need a rule | Holds |
 | [outlived-zookeeper-certificates](outlived-zookeeper-certificates.md) | 2027-01-09 | Connections to ZooKeeper end with their certificates | Holds |

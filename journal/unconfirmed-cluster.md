@@ -28,7 +28,7 @@ So it either writes a second history in the second or waits in the first, and on
 | At most half of the list, and fewer endpoints than X has zones | Waits. Its operations time out with a message that names U | U holds addresses retired below feature level 5, beyond the last 256 or in a change that a metadata rollback lost, deleted DNS aliases, or proxies of nodes that are down |
 | Larger | Uses X | The list is mostly of another cluster. Waiting here too would let one such address stop every new client, and would not help if the whole list is wrong |
 
-`usesNoOtherClusterWhoseEndpointsAreAllListed` shows the second row, and is expected to fail. The test of 0.3.0 with one refusing socket that the cluster never knew is the first row, so it now has three forms:
+`usesNoOtherClusterWhoseEndpointsAreAllListed` shows the second row, and is expected to fail. The test of 0.3.0 with one refusing socket that the cluster never knew is the first row, so it is expected to fail too, and has three passing forms:
 with a former address, with an alias and with the cluster id. The simulator gives no client the id. When its faults end, it repairs the list of a client without a state only if half of it is unknown to the cluster.
 
 **Cost.** The first row. A state with former addresses has format 4, and a change of them is sent as a whole state instead of a delta. Aliases of nodes that are down delay a client's start by 0.5 s and their lookups.

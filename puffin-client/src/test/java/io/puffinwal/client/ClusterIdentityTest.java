@@ -56,6 +56,20 @@ final class ClusterIdentityTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "An unknown endpoint may belong to the client's own cluster, which is down",
+      withExceptions = AssertionError.class)
+  void connectsThroughTheOnlyReachableEndpoint() throws IOException {
+    try (Socket socket = bindRefusingSocket();
+        PuffinClient client =
+            createBuilder(socket, cluster.getAddress("a"))
+                .setOperationTimeout(Duration.ofSeconds(10))
+                .build()) {
+      assertThat(client.openWriter("log").handle((writer, failure) -> failure).join()).isNull();
+    }
+  }
+
+  @Test
   void connectsThroughTheOnlyReachableEndpointIfTheOtherIsRetired() throws IOException {
     try (Socket socket = bindRefusingSocket()) {
       cluster.changeState(state -> state.addFormerAddress("127.0.0.1:" + socket.getLocalPort()));

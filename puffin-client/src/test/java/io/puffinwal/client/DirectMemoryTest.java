@@ -3,6 +3,7 @@ package io.puffinwal.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.PooledByteBufAllocator;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 final class DirectMemoryTest {
   private static final int MAX_PENDING_BYTES = 4 << 20;
+  private static final int PARTITION_COUNT = 1024;
   private static final int LOG_COUNT = 2000;
   private static final int RECORDS_PER_LOG = 14;
 
@@ -26,7 +28,7 @@ final class DirectMemoryTest {
   @ParameterizedTest
   @EnumSource(PlacementPolicy.class)
   void boundsDirectMemoryWhileNoNodeAcknowledges(PlacementPolicy policy) throws Exception {
-    try (StubCluster cluster = new StubCluster(1024);
+    try (StubCluster cluster = new StubCluster(PARTITION_COUNT);
         PuffinClient client =
             cluster
                 .createBuilder()
@@ -39,11 +41,16 @@ final class DirectMemoryTest {
               .toList();
       List<LogWriter> writers = opens.stream().map(CompletableFuture::join).toList();
       Set<String> receivedRecords = ConcurrentHashMap.newKeySet();
+      Set<QuorumLogId> movableSegmentIds = ConcurrentHashMap.newKeySet();
       Semaphore receivedCount = new Semaphore(0);
       cluster.setRequestListener(
           request -> {
             if (request instanceof Append append && !append.id().isMetadataLog()) {
               long endIndex = append.records().getEndIndex();
+              if (isMovable(policy, append.id())) {
+                movableSegmentIds.add(append.id());
+                endIndex = 1;
+              }
               for (long index = append.records().firstIndex(); index < endIndex; index++) {
                 receivedCount.release(receivedRecords.add(append.id() + "/" + index) ? 1 : 0);
               }
@@ -57,9 +64,10 @@ final class DirectMemoryTest {
         for (LogWriter writer : writers) {
           var unused = writer.appendRecord(new byte[10]);
         }
+        int expectedCount = sequence == 0 ? LOG_COUNT : LOG_COUNT - movableSegmentIds.size();
         do {
           peakBytes = Math.max(peakBytes, PooledByteBufAllocator.DEFAULT.pinnedDirectMemory());
-        } while (!receivedCount.tryAcquire(LOG_COUNT, 1, TimeUnit.MILLISECONDS));
+        } while (!receivedCount.tryAcquire(expectedCount, 1, TimeUnit.MILLISECONDS));
       }
       cluster.setResponseFilter(response -> response);
       writers.forEach(writer -> writer.waitForCommit().join());
@@ -67,5 +75,15 @@ final class DirectMemoryTest {
       assertThat(peakBytes - initialBytes).isLessThan(MAX_PENDING_BYTES + CONNECTION_BYTES);
       assertThat(writers).allMatch(writer -> writer.getCommittedEndSequence() == RECORDS_PER_LOG);
     }
+  }
+
+  /**
+   * A log that opens while a ping is overdue gets the partition of its metadata log. It leaves that
+   * after its first record, and sends no further record until those in flight have committed.
+   */
+  private static boolean isMovable(PlacementPolicy policy, QuorumLogId segmentId) {
+    return policy == PlacementPolicy.AFFINITY
+        && segmentId.partition()
+            == QuorumLogId.ofMetadataLog(segmentId.name(), PARTITION_COUNT).partition();
   }
 }
