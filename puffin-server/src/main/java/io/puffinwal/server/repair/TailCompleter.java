@@ -406,7 +406,8 @@ final class TailCompleter {
         table.update(
             replica.getId(), own -> ReplicaRules.applyCommit(replica.getId(), own, commit));
       }
-      // One refusal stops the tail's writer (R12), so a recovery fences no one.
+      // The promise may be that of a failed open at a minority, and the recovery then fences a
+      // running writer (R12) as that open could have. A commit during the delay cancels it.
       if (isSealed
           && possibleGrantCount >= partition.getMembership().getQuorumSize()
           && isRecoveryNeeded()) {

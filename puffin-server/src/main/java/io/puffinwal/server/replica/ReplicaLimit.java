@@ -1,7 +1,10 @@
 package io.puffinwal.server.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
@@ -9,8 +12,10 @@ import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.storage.LogStore;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +33,10 @@ import org.slf4j.LoggerFactory;
  * budget and 3/4 of the limit, it refuses new consumers. From the whole budget and 7/8, it refuses
  * a consumer's first cursor in a log. Held segments do not count for that, because only a cursor
  * releases them.
+ *
+ * <p>A writer that loses all its connections leaves a recovered segment (R29), so one restart of
+ * the cluster can add half as many replicas again. These count as usage only beyond the heap that
+ * the limits above leave free.
  *
  * <p>Truncations need no new replica, and a takeover without records leaves only a tombstone. The
  * last eighth therefore frees itself. To the protocol a refusal is a full node or a lost request.
@@ -54,6 +63,9 @@ public final class ReplicaLimit {
   /** Bounds the cursors that held segments admit. No new segment raises the usage this far. */
   private static final double MAX_CURSOR_USED_RATIO = 19.0 / 16;
 
+  /** Recovered segments use only the heap above this usage. Joins keep 1/16 beyond takeovers. */
+  private static final double RESERVED_RATIO = 19.0 / 16;
+
   private final ReplicaTable table;
   private final LogStore store;
   private final long maxReplicaCount;
@@ -61,6 +73,10 @@ public final class ReplicaLimit {
   private final double takeoverLimitRatio;
   private final long cursorBudgetBytes;
   private final Map<LogName, Integer> segmentCountsByName = new HashMap<>();
+
+  /** The segments that have promised a recovery epoch, until their tombstones expire. */
+  private final Set<QuorumLogId> recoveredIds = new ObjectOpenHashSet<>();
+
   private long entryBytes;
   private long cursorBytes;
   private long heldSegmentCount;
@@ -81,6 +97,18 @@ public final class ReplicaLimit {
     if (change != 0 && segmentCountsByName.merge(id.name(), change, Integer::sum) == 0) {
       segmentCountsByName.remove(id.name());
     }
+    if (isRecovered(id, state) && !isRecovered(id, previous)) {
+      // The id of a request would be a second copy on the heap.
+      recoveredIds.add(requireNonNull(table.findReplica(id)).getId());
+    } else if (state.promisedEpoch() == 0 && !state.isDeleted()) {
+      recoveredIds.remove(id);
+    }
+  }
+
+  private static boolean isRecovered(QuorumLogId id, ReplicaState state) {
+    return RecoveryEpochs.isRecoveryEpoch(state.promisedEpoch())
+        && state.promisedEpoch() > id.epoch()
+        && !id.isMetadataLog();
   }
 
   private static int countSegment(QuorumLogId id, ReplicaState state) {
@@ -97,8 +125,17 @@ public final class ReplicaLimit {
     return limits.maxJoinBytes();
   }
 
-  /** Returns the replicas, tombstones, entries and excess cursors as a fraction of the limit. */
+  /** Returns the usage that refusals depend on, as a fraction of the limit. */
   public double getUsedRatio() {
+    double spareCount =
+        (double) (limits.maxReplicaBytes() - Math.min(cursorBytes, cursorBudgetBytes))
+                / HEAP_BYTES_PER_REPLICA
+            - RESERVED_RATIO * maxReplicaCount;
+    return getTotalRatio() - Math.clamp(spareCount, 0, recoveredIds.size()) / maxReplicaCount;
+  }
+
+  /** Returns the replicas, tombstones, entries and excess cursors as a fraction of the limit. */
+  private double getTotalRatio() {
     long stateBytes = entryBytes + Math.max(0, cursorBytes - cursorBudgetBytes);
     return (double) (table.getReplicaCount() + stateBytes / HEAP_BYTES_PER_REPLICA)
         / maxReplicaCount;
@@ -143,7 +180,8 @@ public final class ReplicaLimit {
   }
 
   boolean refusesSegments() {
-    return getUsedRatio() >= 9.0 / 8 * takeoverLimitRatio;
+    // The takeover reserve and the recovered segments use the same spare heap.
+    return getUsedRatio() >= 9.0 / 8 && getTotalRatio() >= 9.0 / 8 * takeoverLimitRatio;
   }
 
   /** Returns true if the segment {@code id}, whose state is {@code state}, must stay empty. */

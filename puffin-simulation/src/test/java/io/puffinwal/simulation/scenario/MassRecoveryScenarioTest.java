@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.runtime.Delivery;
+import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.HashSet;
@@ -58,6 +61,23 @@ class MassRecoveryScenarioTest extends Scenario {
     reconnect.run();
 
     waitForRecoveries(appends);
+  }
+
+  @RepeatedTest(1)
+  void recoveriesThatCannotReadTheirTailsDoNotDelayAnOpen() {
+    Runnable allowResponses = dropMessages(matchReceiver(client));
+    writers.forEach(writer -> sendRecords(writer, 1));
+    runMillis(100);
+    dropMessages(matchSender(client).and(matchType(MessageType.READ)));
+    network.resetConnections(end -> end.getProcess() == client.getProcess());
+    allowResponses.run();
+    runMillis(2000);
+
+    Operation<SimulatedWriter> open = client.openWriter(log, 0);
+
+    assertThat(scheduler.runUntil(open::isDone, NodePool.PEER_REQUEST_TIMEOUT.multipliedBy(2)))
+        .isTrue();
+    assertThat(open.getFailure()).isNull();
   }
 
   private List<AppendHistory> resetConnectionsAndAppend() {

@@ -25,6 +25,7 @@ class RacingOpenScenarioTest extends Scenario {
 
   private final List<SimulatedClient> clients = new ArrayList<>();
   private SimulatedWriter writer;
+  private Runnable allowRepair;
 
   @BeforeEach
   void startClients() {
@@ -92,6 +93,57 @@ class RacingOpenScenarioTest extends Scenario {
     assertThat(owner.isFenced()).isFalse();
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void relayThatAMinorityRefusesFencesNoWriter() {
+    SimulatedWriter owner = commitEntryWithoutNotifyingTheVoters();
+    HeldMessages relays =
+        holdMessages(matchType(MessageType.RELAY).and(matchReceiverZones(ZONE_A, ZONE_B)));
+    waitUntil(() -> relays.getCount() > 0);
+    runMillis(100);
+    relays.release();
+    runMillis(20_000);
+
+    owner.rollSegment(0);
+    runMillis(2000);
+    assertThat(owner.isFenced()).isFalse();
+    commitRecords(owner, 3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void recoveryAtThePromiseOfAMinorityLosesNoRecordAndStallsNoLog() {
+    SimulatedWriter owner = commitEntryWithoutNotifyingTheVoters();
+    HeldMessages reservations =
+        recordMessages(
+            matchType(MessageType.SEAL)
+                .and(delivery -> delivery.sender().getHost().isStorageNode()));
+    Runnable allowRelays =
+        dropMessages(matchType(MessageType.RELAY).and(matchReceiverZones(ZONE_A, ZONE_B)));
+    waitUntil(() -> reservations.getCount() > 0);
+    runMillis(100);
+    allowRelays.run();
+    long endSequence = commitRecords(owner, 3).getLast().getSequence() + 1;
+    assertThat(replayLog()).isEqualTo(endSequence);
+
+    owner.rollSegment(0);
+
+    waitUntil(owner::isFenced);
+    SimulatedWriter successor = openWriter();
+    assertThat(successor.getSettledEndSequence()).isEqualTo(endSequence);
+    commitRecords(successor, 3);
+  }
+
+  /** Zones A and B hold the owner's last entry as an uncommitted tail, which zone C refuses. */
+  private SimulatedWriter commitEntryWithoutNotifyingTheVoters() {
+    SimulatedWriter owner = openBelowPromiseOfZoneC();
+    dropMessages(matchType(MessageType.SYNCHRONIZE));
+    dropMessages(matchSender(owner.getClient()).and(matchType(MessageType.COMMIT)));
+    owner.rollSegment(0);
+    runMillis(100);
+    commitRecords(owner, 1);
+    allowRepair.run();
+    return owner;
+  }
+
   @Test
   @ExtendWith(FirstSeedResolver.class)
   @ExpectedToFail(
@@ -114,7 +166,7 @@ class RacingOpenScenarioTest extends Scenario {
     failedOpener.openWriter(log, 100);
     runMillis(100);
     killClient(failedOpener);
-    suspendRepair();
+    allowRepair = suspendRepair();
     SimulatedClient successor = startClient();
     Runnable reconnect = disconnect(successor, ZONE_C);
     SimulatedWriter owner = waitForValue(successor.openWriter(log, 0));

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
@@ -65,11 +67,7 @@ class WriterLinkScenarioTest extends Scenario {
     verifyUnhealthyBetweenAppends(writer);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "A writer that has lost all connections (R29) has no stream until its next append",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(2)
   void healthFailsForAnIdleWriterThatHasLostAllConnections() {
     SimulatedClient client = startWriter(PlacementPolicy.HASH).getClient();
     expectsProgress = false;
@@ -78,6 +76,47 @@ class WriterLinkScenarioTest extends Scenario {
     runMillis(15_000);
 
     assertThat(findHealthProblem()).contains("WRITER_DISCONNECTED");
+  }
+
+  @RepeatedTest(2)
+  void healthIgnoresASuspendedWriterAfterItsClose() {
+    SimulatedWriter writer = startWriter(PlacementPolicy.HASH);
+    resetConnections(writer.getClient());
+    commitRecords(writer, 1);
+    resetConnections(writer.getClient());
+    resetConnections(writer.getClient());
+    writer.close();
+    disconnect(writer.getClient(), ZONE_C);
+    runMillis(15_000);
+
+    assertThat(findHealthProblem()).isNull();
+  }
+
+  @RepeatedTest(2)
+  void healthFailsForAnIdleWriterThatHasNeverContactedANewVoter() {
+    // The next lease renewal would contact the voter.
+    startCluster(
+        createSettings(2)
+            .withPartitionCount(1)
+            .withTombstoneGenerationInterval(Duration.ofHours(1)));
+    expectsProgress = false;
+    SimulatedNode spare = getSpare(ZONE_C);
+    SimulatedClient client =
+        cluster.startClient(ZONE_A, builder -> builder.setPlacementPolicy(PlacementPolicy.HASH));
+    commitRecords(waitForValue(client.openWriter(log, 0)), 1);
+    runMillis(2000);
+    disconnect(client, ZONE_C);
+    getVoter(ZONE_C).setStartAllowed(false);
+    getVoter(ZONE_C).crash();
+    waitUntil(() -> getVoter(ZONE_C) == spare && getMember(ZONE_C).isVoter());
+    runMillis(10_000);
+
+    assertThat(findHealthProblem()).contains("cannot reach node " + spare.getId());
+  }
+
+  private void resetConnections(SimulatedClient client) {
+    network.resetConnections(end -> end.getProcess() == client.getProcess());
+    runMillis(1000);
   }
 
   private SimulatedWriter startWriter(PlacementPolicy policy) {

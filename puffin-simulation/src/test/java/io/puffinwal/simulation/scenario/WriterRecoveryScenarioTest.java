@@ -6,11 +6,17 @@ import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.server.replica.ReplicaLimit;
+import io.puffinwal.server.session.SessionLimits;
+import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import io.puffinwal.storage.StoredLog;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -20,6 +26,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R29: a writer without a clone recovers after the loss of all its connections. */
 class WriterRecoveryScenarioTest extends Scenario {
+  /** A heap of at least 384 MiB has 3/2 of its replica limit for joins and repair. */
+  private static final int MAX_COPY_COUNT = 150;
+
   private SimulatedClient client;
   private SimulatedWriter writer;
   private int damagedEntryCount;
@@ -117,26 +126,113 @@ class WriterRecoveryScenarioTest extends Scenario {
     assertThat(waitForValue(successor.openWriter(log, 2)).getSettledEndSequence()).isEqualTo(2);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R29: a recovery needs a new segment, which a node at its replica limit refuses",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(2)
   void writersWithinTheReplicaLimitContinue() {
-    startCluster(createLargeSettings(1).withMaxReplicaCount(100));
-    client = startClient();
-    List<SimulatedWriter> writers =
-        openAll(
-            client,
-            IntStream.range(0, 38)
-                .mapToObj(index -> cluster.getOracle().getLog("log" + index))
-                .toList());
-    writers.forEach(each -> commitRecords(each, 1));
-    // The final check would add a segment to every log, which exceeds the replica limit.
-    expectsProgress = false;
+    List<SimulatedWriter> writers = startWritersNearTheReplicaLimit();
     resetConnections();
 
     writers.forEach(each -> commitRecords(each, 1));
+  }
+
+  @RepeatedTest(2)
+  void logsThatAreTruncatedBetweenLossesAlwaysContinue() {
+    List<SimulatedWriter> writers = startWritersNearTheReplicaLimit();
+
+    for (int count = 0; count < 4; count++) {
+      resetConnections();
+      writers.forEach(each -> commitRecords(each, 2));
+      writers.forEach(each -> waitForValue(each.truncateLog(each.getCommittedEndSequence() - 1)));
+      runMillis(3000);
+      assertThat(getVoter(ZONE_A).getGauges().replicaLimitUsedRatio()).isLessThan(1);
+      waitUntil(() -> getVoter(ZONE_A).getGauges().replicaCount() == 2L * writers.size());
+    }
+  }
+
+  @RepeatedTest(2)
+  void repeatedLossesKeepTheHeapBoundAndTruncationsEndTheWait() {
+    List<SimulatedWriter> writers = startWritersNearTheReplicaLimit();
+    List<AppendHistory> appends = new ArrayList<>();
+    for (int count = 0; count < 4; count++) {
+      resetConnections();
+      writers.forEach(each -> appends.add(each.appendRecord(100)));
+      runMillis(3000);
+      assertThat(getVoter(ZONE_A).getGauges().replicaCount()).isLessThan(MAX_COPY_COUNT);
+    }
+    appends.removeIf(Objects::isNull);
+    assertThat(appends).anyMatch(append -> !append.isAcknowledged());
+
+    writers.forEach(each -> each.truncateLog(each.getCommittedEndSequence()));
+
+    appends.forEach(append -> waitUntil(append::isAcknowledged));
+  }
+
+  @RepeatedTest(2)
+  void truncationFreesReplicasIfTheNodesRefuseTheOpenSegment() {
+    startCluster(createLimitedSettings(40, 45));
+    client = startClient();
+    expectsProgress = false;
+    List<SimulatedWriter> writers = openWriters(17);
+    resetConnections();
+    writers.forEach(each -> sendRecords(each, 1));
+    runMillis(3000);
+    assertThat(getVoter(ZONE_A).getGauges().replicaLimitUsedRatio()).isGreaterThanOrEqualTo(1.125);
+    List<SimulatedWriter> refusedWriters =
+        writers.stream().filter(each -> countSegments(each) == 1).toList();
+    assertThat(refusedWriters).isNotEmpty();
+
+    refusedWriters.forEach(each -> each.truncateLog(1));
+
+    waitUntil(() -> refusedWriters.stream().anyMatch(each -> each.getPendingCount() == 0));
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R29: each recovery adds a segment, and the heap bounds those of untruncated logs",
+      withExceptions = AssertionError.class)
+  void writersThatNeverTruncateContinueAfterRepeatedLosses() {
+    List<SimulatedWriter> writers = startWritersNearTheReplicaLimit();
+
+    for (int count = 0; count < 2; count++) {
+      resetConnections();
+      writers.forEach(each -> commitRecords(each, 1));
+    }
+  }
+
+  private List<SimulatedWriter> startWritersNearTheReplicaLimit() {
+    startCluster(createLimitedSettings(100, MAX_COPY_COUNT));
+    client = startClient();
+    // The final check would add a segment to every log, which exceeds the replica limit.
+    expectsProgress = false;
+    return openWriters(38);
+  }
+
+  private static ClusterSettings createLimitedSettings(int maxReplicaCount, int maxCopyCount) {
+    return createLargeSettings(1)
+        .withSessionLimits(
+            SessionLimits.EMBEDDED
+                .withMaxReplicaCount(maxReplicaCount)
+                .withMaxReplicaBytes((long) maxCopyCount * ReplicaLimit.HEAP_BYTES_PER_REPLICA));
+  }
+
+  /** Each log has one committed record. */
+  private List<SimulatedWriter> openWriters(int logCount) {
+    List<SimulatedWriter> writers =
+        openAll(
+            client,
+            IntStream.range(0, logCount)
+                .mapToObj(index -> cluster.getOracle().getLog("log" + index))
+                .toList());
+    writers.forEach(each -> commitRecords(each, 1));
+    return writers;
+  }
+
+  private long countSegments(SimulatedWriter logWriter) {
+    return getVoter(ZONE_A).getStore().listLogs().stream()
+        .map(StoredLog::getId)
+        .filter(
+            id -> !id.isMetadataLog() && id.name().toString().equals(logWriter.getLog().getName()))
+        .count();
   }
 
   private void startWriter(long epoch) {

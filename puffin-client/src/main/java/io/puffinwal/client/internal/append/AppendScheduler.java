@@ -30,6 +30,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   private final ClusterView cluster;
   private final FlushTrigger trigger;
   private final AppendContext context;
+  private final FailedLinkReporter failedLinks;
   private final BacklogScheduler backlogs = new BacklogScheduler();
   private final Map<Route, AppendStream> streamByRoute = new HashMap<>();
   private final Map<Long, AppendStream> streamById = new LinkedHashMap<>();
@@ -55,7 +56,8 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
             trigger,
             new ConcurrentLinkedQueue<>());
     cluster.addWatcher(this);
-    cluster.addWatcher(new FailedLinkReporter(cluster, streamById.values()));
+    failedLinks = new FailedLinkReporter(cluster, streamById.values());
+    cluster.addWatcher(failedLinks);
     cluster.setFrameAckHandler(this::handleAck);
   }
 
@@ -72,6 +74,14 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   /** Starts to send the segment's queue. The queue's earlier appenders must be closed. */
   public SegmentAppender startAppender(OpenSegment segment) {
     return new SegmentAppender(this, cluster, segment);
+  }
+
+  /**
+   * R29: reports failed links for a writer that has left its stream, and needs both partitions
+   * before its next append. Returns a task that ends that, and must run once.
+   */
+  public Runnable registerSuspendedWriter(int segmentPartition, int metadataPartition) {
+    return failedLinks.registerSuspendedWriter(segmentPartition, metadataPartition);
   }
 
   /** Releases all buffers, after every appender has closed. */

@@ -87,8 +87,14 @@ final class OwnedLog implements CallDispatcher.PendingCall {
 
   private @Nullable WriterRecovery recovery;
 
+  /** Ends the reports of failed links that a suspension has started. */
+  private @Nullable Runnable cancelLinkReports;
+
   /** R29: another process has written in this epoch. */
   private boolean hasClone;
+
+  /** The greatest point that {@link #truncateClosedSegments} has added to an entry. */
+  private long entryTruncationPoint;
 
   private EventLoop.@Nullable Timer cleanupTimer;
 
@@ -121,7 +127,11 @@ final class OwnedLog implements CallDispatcher.PendingCall {
             this::handleLeaseChange);
     metadataLog = new MetadataLogWriter(cluster, scope, log, this::scheduleCleanup);
     truncations =
-        new TruncationWriter(cluster, log.entry().truncationPoint(), this::releaseClosedSegments);
+        new TruncationWriter(
+            cluster,
+            log.entry().truncationPoint(),
+            this::releaseClosedSegments,
+            this::truncateClosedSegments);
     appender = startAppender();
     if (releases != null || log.entry().segments().size() > 1) {
       scheduleCleanup();
@@ -176,6 +186,26 @@ final class OwnedLog implements CallDispatcher.PendingCall {
   private void releaseClosedSegments() {
     if (releases != null) {
       releases.handleTruncation(truncations.getCommittedPoint());
+    }
+  }
+
+  /**
+   * R14: commits the requested truncation of the closed segments in an entry. Nodes at their
+   * replica limit may refuse to create the open segment until those are deleted.
+   */
+  private void truncateClosedSegments() {
+    long startSequence = getOpenSegment().startSequence();
+    long point = Math.min(truncations.getRequestedPoint(), startSequence);
+    if (queue.getCommittedEnd() == startSequence
+        && point > truncations.getCommittedPoint()
+        && point > entryTruncationPoint) {
+      entryTruncationPoint = point;
+      metadataLog.updateEntry(
+          entry -> entry.truncateBelow(point),
+          () -> {
+            truncations.confirmTruncation(point);
+            releaseClosedSegments();
+          });
     }
   }
 
@@ -240,6 +270,12 @@ final class OwnedLog implements CallDispatcher.PendingCall {
       return;
     }
     isSuspended = true;
+    if (cancelLinkReports == null) {
+      cancelLinkReports =
+          context
+              .scheduler()
+              .registerSuspendedWriter(appender.getPartition(), metadataLogId.partition());
+    }
     if (recovery != null) {
       recovery.cancel();
       recovery = null;
@@ -274,6 +310,13 @@ final class OwnedLog implements CallDispatcher.PendingCall {
             (change, reservedEnd) -> metadataLog.resume(change, reservedEnd, this::finishRoll));
     cancelLeaseRegistration();
     recovery.startAttempt();
+  }
+
+  private void stopLinkReports() {
+    if (cancelLinkReports != null) {
+      cancelLinkReports.run();
+      cancelLinkReports = null;
+    }
   }
 
   private void stopForClone() {
@@ -425,6 +468,7 @@ final class OwnedLog implements CallDispatcher.PendingCall {
     }
     isRolling = false;
     isSuspended = false;
+    stopLinkReports();
     recovery = null;
     context.rollingScopes().remove(scope);
     if (!isDeleting && !scope.isEnded()) {
@@ -534,6 +578,7 @@ final class OwnedLog implements CallDispatcher.PendingCall {
     context.rollingScopes().remove(scope);
     appender.close();
     cancelLeaseRegistration();
+    stopLinkReports();
     stopQueue(cause);
     if (cleanupTimer != null) {
       cleanupTimer.cancel();

@@ -30,6 +30,7 @@ final class TruncationWriter {
 
   private final ClusterView cluster;
   private final Runnable onTruncated;
+  private final Runnable onDelayed;
 
   /** The unfinished calls that the next truncation answers. An idle log keeps no set. */
   private Set<Call> waitingCalls = Set.of();
@@ -47,10 +48,18 @@ final class TruncationWriter {
 
   private @Nullable Attempt attempt;
 
-  /** {@code onTruncated} precedes the callbacks of calls with a positive sequence. */
-  TruncationWriter(ClusterView cluster, long truncationPoint, Runnable onTruncated) {
+  /**
+   * Starts at the committed {@code truncationPoint}.
+   *
+   * @param onTruncated precedes the callbacks of calls with a positive sequence
+   * @param onDelayed runs if the open segment has not committed a truncation with its frame, and
+   *     for each call that then waits behind that truncation
+   */
+  TruncationWriter(
+      ClusterView cluster, long truncationPoint, Runnable onTruncated, Runnable onDelayed) {
     this.cluster = cluster;
     this.onTruncated = onTruncated;
+    this.onDelayed = onDelayed;
     committedPoint = truncationPoint;
     requestedPoint = truncationPoint;
   }
@@ -80,6 +89,9 @@ final class TruncationWriter {
       operation.addEndListener(() -> removeCall(call));
     }
     sendTruncation();
+    if (attempt != null && attempt.appendCall != null) {
+      onDelayed.run();
+    }
   }
 
   /** Runs {@code onCommit} after the callbacks of all earlier calls. */
@@ -171,6 +183,7 @@ final class TruncationWriter {
       if (isCommitted) {
         answerCalls();
       } else {
+        onDelayed.run();
         appendTruncation();
       }
     }

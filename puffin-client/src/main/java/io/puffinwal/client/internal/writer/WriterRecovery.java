@@ -237,6 +237,7 @@ final class WriterRecovery {
           RecordBatch batch =
               response instanceof Records records ? read.selectRecords(records) : null;
           if (attempt.isEnded() || batch == null || batch.count() == 0 || !batch.isIntact(id)) {
+            attempt.reportBlocked();
             // A successor may have truncated the records.
             lease.checkFencing();
             backoff.scheduleRetry(cluster.getLoop(), compareRest);
