@@ -22,6 +22,16 @@ The simulator's progress check is as strict again as before that seed.
 With one zone silent and another refusing, the writer sees the same as if an opener had won both and then crashed. It can never commit again in that case, so waiting would violate PROGRESS, and a higher epoch of its own could fence a real successor.
 It is therefore fenced, and `failedOpenAtAMinorityFencesNoLaterWriter` stays an expected failure.
 
+## A node's recovery at such a promise
+
+`TailCompleter` still starts a recovery (R25) after one refusal, and its comment said that this fences no one. That is no longer true, but the behavior is right.
+
+- The recovery waits at least 2 s, and any change of the replica cancels it. If a quorum without the refusing node answers the relay, the tail commits, and the owner continues.
+- Otherwise a quorum promises the failed open's epoch, as if that open's own seal had arrived late. R2-R5 make that safe at any time. The owner is fenced at its next entry, and the next open succeeds.
+- Waiting for a quorum of refusals instead would leave the tail unreadable while a zone is down.
+
+So the only effect is the remaining case above, here with a voter that is silent towards its peer. `relayThatAMinorityRefusesFencesNoWriter` and `recoveryAtThePromiseOfAMinorityLosesNoRecordAndStallsNoLog` show both outcomes. Only the comment changed.
+
 ## Test
 
 `RacingOpenScenarioTest.promiseOfAMinorityFencesNoWriterThatTheOtherVotersAnswer`.

@@ -35,9 +35,18 @@ The assumption is that a restored process cannot continue a connection that was 
 
 ## What no fix can cover
 
-An epoch and a sequence do not identify an append. Let the original accept x at sequence n and die before it sends it, and let a copy commit y at n. The nodes and the copy see the same as if there had been no snapshot and all connections had
-been reset. PROGRESS requires that writer to continue, and P4 requires `resolveAppend(epoch, n)` to be `COMMITTED`, so that is also the answer to whoever asks about x. The design in
-[cloned-processes](cloned-processes.md) missed this. A client that has detected a clone refuses to resolve those sequences. It cannot detect one whose records are all truncated and ended within its own appends, and then uses the range as before.
+An epoch and a sequence do not identify an append, so another process can get a wrong `COMMITTED`. An error is no way out, as these two runs show:
+
+1. The original accepts x at sequence n and dies before it sends it. A copy recovers, and commits y at n. The nodes and the copy see the same as if there had been no snapshot and all connections had been reset.
+2. The original commits x at n and never loses a connection. A copy accepts y at n, and dies before it reaches a node. The nodes and the original see the same as in a run without any fault.
+
+In each, `resolveAppend(epoch, n)` has the same arguments and the same responses as in a run without a snapshot, where P4 requires `COMMITTED`. Refusing every epoch that has recovered would break P4 after each restart of the cluster, and still miss run 2.
+Only refusing every call, or an identity with a part that is drawn after the restore, covers both. The latter is the key in the record. The design in [cloned-processes](cloned-processes.md) missed this.
+
+The client that accepted the append knows more, namely its checksum. One that has detected a clone refuses to resolve those sequences. A copy that was closed, or timed out, before its recovery had detected nothing, and resolved the other's record as its own.
+A developer (a model) found that while checking this proof. A client now keeps the length and checksum of a writer's first unknown append, compares the log's record before it answers `COMMITTED`, and refuses if it differs.
+The first one suffices unless it was pending in the snapshot, or both copies appended the same bytes in the same millisecond. The table is bounded at 16,384 writers, and such a call costs one more read.
+Nothing can be compared if the record is truncated or the client may not read it. If the other copy's records also ended within its own appends, the client sees the same as after lost acknowledgements, and uses the range as P4 requires.
 Likewise, a copy that is closed before it reaches a node rejects the unsent appends that were pending in the snapshot, which the other may commit.
 
 A restore that continues the old TCP connections to a quorum, while the original's last frame reached only another node, equals a single writer that has lost one connection.

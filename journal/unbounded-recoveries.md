@@ -17,9 +17,12 @@ An attempt takes one of the opens' permits, so 1,024 run per event loop. Like an
 That alone would admit all of them in a restart of the cluster, where recoveries begin before a quorum is back. Beyond 1,024 running attempts, one whose metadata log has no responsive quorum therefore waits with a backoff.
 Attempts that block later, at their segment, are not bounded by this.
 
+An attempt that could not read its recovered tail from responsive nodes kept its permit until its timeout, so 1,024 of them delayed every open. A developer (a model) suspected that, and the simulator confirmed it.
+A failed read now returns the permit too.
+
 ## Tests
 
-Both cases of `MassRecoveryScenarioTest`.
+`MassRecoveryScenarioTest`.
 
 ## Cost
 

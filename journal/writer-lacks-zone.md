@@ -19,5 +19,6 @@ Any principal with `write` can make health fail for as long as it is connected.
 
 **Open.** A client of 0.3.0 declares nothing, and nodes and the `puffin` command of 0.3.0 ignore declarations. Only missed records then reveal the link. `healthFailsForAWriterThatDeclaresNothing` is expected to fail.
 
-**Still open.** An independent tester (a model), final part, found that an idle writer reports nothing after it has lost all connections. Its suspension leaves the stream, and only streams are reported. No fix has been attempted yet.
-`WriterLinkScenarioTest.healthFailsForAnIdleWriterThatHasLostAllConnections` is expected to fail.
+**Idle writers.** An independent tester (a model), final part, found that an idle writer reported nothing after it had lost all connections: its suspension (R29) leaves the stream, and only streams were reported.
+A suspended writer now registers its segment's partition, and its metadata log's, which its recovery needs too. An idle writer also missed a new voter until its next lease renewal, because an unused channel never fails.
+The client now connects to each new voter once; repeating that would fight the eviction of unused connections. Tests: the two `healthFailsForAnIdleWriterThatHas` cases.

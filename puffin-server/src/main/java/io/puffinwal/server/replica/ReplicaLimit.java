@@ -158,11 +158,10 @@ public final class ReplicaLimit {
 
   /** Returns why no log may get a further cursor, or null. */
   public @Nullable String findCursorRefusal() {
-    double maxUsedRatio =
-        Math.min(
-            7.0 / 8 + (double) heldSegmentCount / maxReplicaCount,
-            MAX_CURSOR_USED_RATIO * takeoverLimitRatio);
-    boolean isRefused = cursorBytes >= cursorBudgetBytes && getUsedRatio() >= maxUsedRatio;
+    boolean isRefused =
+        cursorBytes >= cursorBudgetBytes
+            && (getUsedRatio() >= 7.0 / 8 + (double) heldSegmentCount / maxReplicaCount
+                || exceedsReserves(MAX_CURSOR_USED_RATIO));
     return isRefused ? describeLimit("Too many cursors") : null;
   }
 
@@ -180,8 +179,12 @@ public final class ReplicaLimit {
   }
 
   boolean refusesSegments() {
-    // The takeover reserve and the recovered segments use the same spare heap.
-    return getUsedRatio() >= 9.0 / 8 && getTotalRatio() >= 9.0 / 8 * takeoverLimitRatio;
+    return exceedsReserves(9.0 / 8);
+  }
+
+  /** The takeover reserve and the recovered segments use the same heap, so they do not add up. */
+  private boolean exceedsReserves(double usedRatio) {
+    return getUsedRatio() >= usedRatio && getTotalRatio() >= usedRatio * takeoverLimitRatio;
   }
 
   /** Returns true if the segment {@code id}, whose state is {@code state}, must stay empty. */

@@ -147,6 +147,38 @@ class RestoredWriterTest {
     assertResolveIsRefused(RESTORED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void copyThatClosesBeforeItsRecoveryDoesNotResolveTheOriginalsRecord(boolean hasSuccessor) {
+    openWriters(1);
+    copies.get(ORIGINAL).takeSnapshot();
+    waitForValue(appendRecord(ORIGINAL, "original"));
+    if (hasSuccessor) {
+      waitForValue(startClient("successor", "a0").openWriter(LOG_NAME));
+    }
+    copies.get(RESTORED).restoreSnapshot(2, false);
+
+    closeWithUnknownAppend(RESTORED, "restored");
+
+    assertResolveIsRefused(RESTORED);
+    assertThat(waitForValue(copies.get(RESTORED).client.resolveAppend(LOG_NAME, 1, 0)))
+        .isEqualTo(AppendOutcome.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void closedWriterWithoutACloneResolvesItsAppend(boolean isTruncated) {
+    openWriters(1);
+    copies.get(ORIGINAL).takeSnapshot();
+    closeWithUnknownAppend(ORIGINAL, "original");
+    cluster.runFor(Duration.ofMillis(100));
+    LogWriter successor = waitForValue(startClient("successor", "a0").openWriter(LOG_NAME));
+    waitForValue(successor.truncateLog(isTruncated ? 2 : 0));
+
+    assertThat(waitForValue(copies.get(ORIGINAL).client.resolveAppend(LOG_NAME, 1, 1)))
+        .isEqualTo(AppendOutcome.COMMITTED);
+  }
+
   @Test
   @ExpectedToFail(
       value = "An epoch and a sequence do not identify an append that only a lost copy accepted",
@@ -227,6 +259,17 @@ class RestoredWriterTest {
     }
     appends.add(new Append(copyIndex, payload, outcome));
     return outcome;
+  }
+
+  private void closeWithUnknownAppend(int copyIndex, String payload) {
+    Runnable reconnect =
+        cluster.cutLinks((source, destination) -> destination.equals("copy" + copyIndex));
+    CompletableFuture<Long> outcome = appendRecord(copyIndex, payload);
+    cluster.runFor(Duration.ofMillis(20));
+    writers.get(copyIndex).close();
+    assertThatThrownBy(() -> waitForValue(outcome))
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
+    reconnect.run();
   }
 
   /** Checks every reported outcome against the records that each zone serves, and returns them. */

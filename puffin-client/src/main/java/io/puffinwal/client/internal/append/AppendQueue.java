@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -248,17 +249,31 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     synchronized (this) {
       append = requireNonNull(backlog.getFirst());
     }
-    CRC32C crc = new CRC32C();
-    crc.update(record.payload());
-    long timestampMillis = hasTimestamps ? record.timestampMillis() : PendingAppend.NO_TIMESTAMP;
-    if (append.payloadBytes != record.payload().length
-        || append.crc != finishCrc(crc, timestampMillis)) {
+    if (!createRecordMatcher().test(record)) {
       return false;
     }
     removeFirstAppend();
     commits.commitRecord(append.payloadBytes, append.callback);
     commits.notifyObservers();
     return true;
+  }
+
+  /**
+   * R29: returns a test for the length and checksum of the first pending append, which retains
+   * neither that append nor this queue. The appender must be closed.
+   */
+  public synchronized Predicate<LogRecord> createRecordMatcher() {
+    PendingAppend append = requireNonNull(backlog.getFirst());
+    int expectedBytes = append.payloadBytes;
+    int expectedCrc = append.crc;
+    boolean hasTimestamp = hasTimestamps;
+    return record -> {
+      CRC32C crc = new CRC32C();
+      crc.update(record.payload());
+      long timestampMillis = hasTimestamp ? record.timestampMillis() : PendingAppend.NO_TIMESTAMP;
+      return record.payload().length == expectedBytes
+          && finishCrc(crc, timestampMillis) == expectedCrc;
+    };
   }
 
   /** R29: counts all accepted appends as sent, because a clone of this process may hold them. */

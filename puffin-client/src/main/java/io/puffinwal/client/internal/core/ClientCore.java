@@ -24,6 +24,7 @@ import io.puffinwal.client.internal.handover.Standby;
 import io.puffinwal.client.internal.handover.WarmUp;
 import io.puffinwal.client.internal.reader.ReaderHandle;
 import io.puffinwal.client.internal.reader.SharedReadState;
+import io.puffinwal.client.internal.reader.UnknownAppendTable;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -82,7 +83,8 @@ public class ClientCore implements PuffinClient {
             new Semaphore(settings.totalReadAheadBytes()),
             new ReadWindow(),
             this::createReader,
-            new ConcurrentHashMap<>());
+            new ConcurrentHashMap<>(),
+            new UnknownAppendTable());
     writerLoopCount = writerTransports.size();
     pool = new ShardPool(writerTransports, initialCount, settings, this::startShard);
     readerPool = new ShardPool(readerTransports, initialCount, settings, this::startShard);

@@ -9,6 +9,7 @@ import io.puffinwal.client.OutcomeExpiredException;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.RequestRefusedException;
+import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.OperationQueue;
@@ -16,6 +17,7 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.client.internal.quorum.SubscriptionTable;
+import io.puffinwal.client.internal.reader.UnknownAppendTable.UnknownAppend;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.RecordBatch;
@@ -93,18 +95,22 @@ public final class ReadService {
     shared.ambiguousSequenceByEpoch().put(new SharedReadState.LogEpoch(name, epoch), startSequence);
   }
 
+  /** R29: makes {@link #resolveAppend} compare the log's record at {@code sequence}. */
+  public void recordUnknownAppend(
+      LogName name, long epoch, long sequence, Predicate<LogRecord> isOwnRecord) {
+    shared
+        .unknownAppends()
+        .addAppend(
+            new SharedReadState.LogEpoch(name, epoch), new UnknownAppend(sequence, isOwnRecord));
+  }
+
   /** R13. */
   public void resolveAppend(
       LogName name, long epoch, long sequence, CompletableFuture<AppendOutcome> future) {
     Long ambiguousSequence =
         shared.ambiguousSequenceByEpoch().get(new SharedReadState.LogEpoch(name, epoch));
     if (ambiguousSequence != null && sequence >= ambiguousSequence) {
-      future.completeExceptionally(
-          new RequestRefusedException(
-              ("A clone of this process has appended in the same epoch, so the sequence does not"
-                      + " identify the append: log=%s epoch=%d sequence=%d. Replay the log to find"
-                      + " the record.")
-                  .formatted(name, epoch, sequence)));
+      future.completeExceptionally(createCloneException(name, epoch, sequence));
       return;
     }
     resolveAppend(startOperation("resolveAppend", name, future), name, epoch, sequence, future);
@@ -129,7 +135,7 @@ public final class ReadService {
           } else if (epoch < oldestEpoch) {
             scope.fail(new OutcomeExpiredException(name.toString(), epoch, oldestEpoch));
           } else if (range != null) {
-            completeResolve(scope, range, sequence, future);
+            completeResolve(scope, name, range, sequence, future);
           } else {
             resolveCurrentAppend(scope, name, epoch, sequence, future);
           }
@@ -458,7 +464,7 @@ public final class ReadService {
           EpochHistory.Range range =
               new EpochHistory.Range(epoch, entry.epochStartSequence(), view.endSequence());
           if (entry.epoch() == epoch && range.contains(sequence)) {
-            completeResolve(scope, range, sequence, future);
+            completeResolve(scope, name, range, sequence, future);
           } else if (entry.findFinalRange(epoch) != null) {
             resolveAppend(scope, name, epoch, sequence, future);
           } else {
@@ -467,13 +473,66 @@ public final class ReadService {
         });
   }
 
-  private static void completeResolve(
+  private void completeResolve(
       Scope scope,
+      LogName name,
       EpochHistory.Range range,
       long sequence,
       CompletableFuture<AppendOutcome> future) {
-    scope.end();
-    future.complete(range.contains(sequence) ? AppendOutcome.COMMITTED : AppendOutcome.ABSENT);
+    Runnable complete =
+        () -> {
+          scope.end();
+          future.complete(
+              range.contains(sequence) ? AppendOutcome.COMMITTED : AppendOutcome.ABSENT);
+        };
+    UnknownAppend append =
+        shared.unknownAppends().findAppend(new SharedReadState.LogEpoch(name, range.epoch()));
+    if (append == null || sequence < append.sequence() || !range.contains(sequence)) {
+      complete.run();
+    } else {
+      compareAppend(
+          scope,
+          name,
+          append,
+          complete,
+          () -> scope.fail(createCloneException(name, range.epoch(), sequence)));
+    }
+  }
+
+  /**
+   * R29: runs {@code onClone} if the log has another record at the sequence of {@code append}. A
+   * record that is truncated, or that this client may not read, proves no clone.
+   */
+  private void compareAppend(
+      Scope scope, LogName name, UnknownAppend append, Runnable onNoClone, Runnable onClone) {
+    Scope read =
+        scope.createChild(
+            failure -> {
+              if (failure instanceof TruncatedException
+                  || failure instanceof LogNotFoundException
+                  || failure instanceof RequestRefusedException) {
+                onNoClone.run();
+              } else {
+                scope.fail(failure);
+              }
+            });
+    scope.addEndListener(read::end);
+    CompletableFuture<List<LogRecord>> page = new CompletableFuture<>();
+    var unused =
+        page.thenAccept(
+            records ->
+                (records.stream().allMatch(append.isOwnRecord()) ? onNoClone : onClone).run());
+    readRecords(
+        read, name, append.sequence(), append.sequence() + 1, 1, createDiscardBackoff(), page);
+  }
+
+  private static RequestRefusedException createCloneException(
+      LogName name, long epoch, long sequence) {
+    return new RequestRefusedException(
+        ("A clone of this process has appended in the same epoch, so the sequence does not"
+                + " identify the append: log=%s epoch=%d sequence=%d. Replay the log to find"
+                + " the record.")
+            .formatted(name, epoch, sequence));
   }
 
   private void queryRange(

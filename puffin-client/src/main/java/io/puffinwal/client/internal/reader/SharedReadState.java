@@ -19,7 +19,8 @@ public record SharedReadState(
     Semaphore readAheadBytes,
     ReadWindow window,
     Function<LogName, ReaderHandle> readerFactory,
-    Map<LogEpoch, Long> ambiguousSequenceByEpoch) {
+    Map<LogEpoch, Long> ambiguousSequenceByEpoch,
+    UnknownAppendTable unknownAppends) {
   /** Identifies a writer. */
   public record LogEpoch(LogName name, long epoch) {}
 }

@@ -606,6 +606,10 @@ final class OwnedLog implements CallDispatcher.PendingCall {
           "A clone of this process has written in the same epoch: log={} epoch={}", name, epoch);
       context.reads().recordAmbiguousAppends(name, epoch, queue.getCommittedEnd());
       queue.markAllSent();
+    } else if (!areSentAbsent && queue.getSentEnd() > queue.getCommittedEnd()) {
+      context
+          .reads()
+          .recordUnknownAppend(name, epoch, queue.getCommittedEnd(), queue.createRecordMatcher());
     }
     queue.failAppends(epoch, requireNonNull(stopCause), areSentAbsent);
     onTerminated.accept(this);
