@@ -159,6 +159,8 @@ class RestoredWriterTest {
     copies.get(RESTORED).restoreSnapshot(2, false);
 
     closeWithUnknownAppend(RESTORED, "restored");
+    // The client replaces its silent connections after 30 s.
+    cluster.runFor(Duration.ofSeconds(40));
 
     assertResolveIsRefused(RESTORED);
     assertThat(waitForValue(copies.get(RESTORED).client.resolveAppend(LOG_NAME, 1, 0)))
