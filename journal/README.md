@@ -233,7 +233,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [open-during-recovery](open-during-recovery.md) | 2027-01-09 | A donor of an earlier epoch does not fail an open | Holds |
 | [recovery-at-greatest-epoch](recovery-at-greatest-epoch.md) | 2027-01-09 | A recovery starts above the segment's epoch | Holds |
 | [unbounded-recoveries](unbounded-recoveries.md) | 2027-01-09 | Recoveries share the permits of opens | Holds |
-| [recovery-at-replica-limit](recovery-at-replica-limit.md) | 2027-01-09 | A recovery's segment counts against the replica limit | Open |
+| [recovery-at-replica-limit](recovery-at-replica-limit.md) | 2027-01-09 | Recovered segments use the spare heap, and an entry commits a refused truncation | Holds; open beyond that heap |
 | [minority-promises](minority-promises.md) | 2027-01-09 | A minority's promise fences a writer only if the other voters do not answer | Holds |
 | [faulty-writers](faulty-writers.md) | 2027-01-09 | Nodes refuse invalid entries. Two histories and announced records cannot be confined | Holds |
 | [flag-during-rebuild](flag-during-rebuild.md) | 2027-01-09 | A rebuild repeats its write if the store has only been flagged | Holds |
