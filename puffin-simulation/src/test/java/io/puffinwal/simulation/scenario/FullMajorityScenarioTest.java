@@ -15,9 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Zone A has space, and one or both other zones are full. Relays must not bypass their refusals.
@@ -114,11 +111,7 @@ class FullMajorityScenarioTest extends Scenario {
     assertThat(countWindowsStoredInZoneB(writer)).isZero();
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "The relay's sender counts a zone with space that the writer cannot reach",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(SEED_COUNT)
   void fullNodeStoresOneWindowOfAPartitionedWriter() {
     SimulatedWriter writer = fillZones(ZONE_B);
     startTail();
@@ -127,11 +120,7 @@ class FullMajorityScenarioTest extends Scenario {
     assertThat(countWindowsStoredInZoneB(writer)).isLessThanOrEqualTo(1);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "The relay's sender counts a zone that does not answer, unless it is marked down",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(SEED_COUNT)
   void fullNodeStoresOneWindowWhileTheOtherZonesArePartitioned() {
     SimulatedWriter writer = fillZones(ZONE_B);
     startTail();
@@ -144,11 +133,7 @@ class FullMajorityScenarioTest extends Scenario {
     assertThat(countWindowsStoredInZoneB(writer)).isLessThanOrEqualTo(1);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "The relay's sender accepts records until the relay's last response arrives",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(SEED_COUNT)
   void fullNodeStoresOneWindowIfRelayResponsesAreDelayed() {
     SimulatedWriter writer = fillZonesBAndC();
     startTail();
@@ -164,11 +149,7 @@ class FullMajorityScenarioTest extends Scenario {
     assertThat(replayLog()).isEqualTo(2);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "The relay's sender keeps its refusal only in memory",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(SEED_COUNT)
   void fullNodeStoresOneWindowIfTheRelaySenderRestarts() {
     SimulatedWriter writer = fillZonesBAndC();
     startTail();

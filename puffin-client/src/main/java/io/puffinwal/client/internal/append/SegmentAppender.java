@@ -42,6 +42,9 @@ public final class SegmentAppender
   /** Null unless the segment has been refused since its last commit. */
   private @Nullable SegmentRetry retry;
 
+  /** While this is not null, only the records that have been sent before may be sent. */
+  private @Nullable SpaceQuery spaceQuery;
+
   private @Nullable Runnable onDrained;
   private long bulkEndTick;
   private boolean hasCommitted;
@@ -109,6 +112,9 @@ public final class SegmentAppender
       returnRecords(keepsPayloads);
       isClosed = true;
       stopRetry();
+      if (spaceQuery != null) {
+        spaceQuery.finish();
+      }
       leaveStream();
     }
   }
@@ -212,6 +218,9 @@ public final class SegmentAppender
       stream.getSender().expediteWatermark();
     }
     if (retry != null && retry.hasProgressed()) {
+      if (retry.hasWaitedForSpace() && onDrained == null) {
+        confirmSpace();
+      }
       stopRetry();
     }
     if (onDrained != null && !queue.hasRecordsInFlight()) {
@@ -224,6 +233,15 @@ public final class SegmentAppender
     }
     if (queue.hasBacklog()) {
       requestSend();
+    }
+  }
+
+  /** R7: a relay for a reader would otherwise store one window after another on a full node. */
+  private void confirmSpace() {
+    queue.pauseSending();
+    if (spaceQuery == null || spaceQuery.hasFoundSpace()) {
+      spaceQuery = new SpaceQuery(cluster, segment, this::requestSend);
+      spaceQuery.start();
     }
   }
 
@@ -250,7 +268,10 @@ public final class SegmentAppender
       return 0;
     }
     long maxEnd = retry == null ? Long.MAX_VALUE : retry.getSendableEnd();
-    if (onDrained != null) {
+    if (spaceQuery != null && spaceQuery.hasFoundSpace()) {
+      spaceQuery = null;
+    }
+    if (onDrained != null || spaceQuery != null) {
       maxEnd = Math.min(maxEnd, queue.getSentEnd());
     }
     bulkEndTick = queue.exceedsLiveBytes() ? cluster.getTick() + BULK_TICKS : bulkEndTick;

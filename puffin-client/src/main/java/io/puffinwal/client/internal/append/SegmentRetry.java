@@ -1,17 +1,10 @@
 package io.puffinwal.client.internal.append;
 
-import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
-import io.puffinwal.client.internal.quorum.AppendCall;
-import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.Vote;
-import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
-import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
@@ -32,6 +25,7 @@ final class SegmentRetry {
   private EventLoop.@Nullable Timer timer;
   private @Nullable RefusalQuery query;
   private int retryCount;
+  private boolean hasWaitedForSpace;
 
   // The refusals of the current attempt.
   private int fullZones;
@@ -53,6 +47,11 @@ final class SegmentRetry {
     return segment.queue().getCommittedEnd() > committedEnd;
   }
 
+  /** Returns true if an attempt has failed in which a voter was full. */
+  boolean hasWaitedForSpace() {
+    return hasWaitedForSpace;
+  }
+
   /** Returns the sequence below which the segment may send now. */
   long getSendableEnd() {
     return retryCount <= 1 ? Long.MAX_VALUE : committedEnd + (timer == null ? 1 : 0);
@@ -70,6 +69,7 @@ final class SegmentRetry {
   /** Ends the current attempt, whose records have returned to the queue. */
   void scheduleRetry(Route route, boolean isDraining) {
     if (fullZones != 0) {
+      hasWaitedForSpace = true;
       segment.queue().setStorageFull(!route.isQuorum(route.getResponsiveZones() & ~fullZones));
     }
     if (++retryCount == 1) {
@@ -99,46 +99,14 @@ final class SegmentRetry {
     requestSend.run();
   }
 
-  /**
-   * A binding has no response, so an empty append asks why it is refused. A permanent failure, such
-   * as a missing right, fails the writer. The query also tells full nodes that the segment drains.
-   */
-  private final class RefusalQuery extends QuorumCall<AppendResponse> {
-    private final QuorumLogId id = segment.id();
-    private final boolean isDraining;
-
+  /** A binding has no response, so this query asks why it is refused. */
+  private final class RefusalQuery extends SegmentQuery {
     RefusalQuery(boolean isDraining) {
-      super(
-          SegmentRetry.this.cluster,
-          segment.scope(),
-          segment.id().partition(),
-          AppendResponse.class);
-      this.isDraining = isDraining;
+      super(SegmentRetry.this.cluster, SegmentRetry.this.segment, isDraining);
     }
 
     @Override
-    protected Message createRequest(int zoneIndex) {
-      return new Append(
-          id,
-          id.epoch(),
-          Position.ZERO,
-          segment.lease().getConfirmedTombstoneGeneration(),
-          RecordBatch.createEmpty(committedEnd - segment.startSequence() + 1),
-          Position.NO_TRUNCATION,
-          isDraining);
-    }
-
-    @Override
-    protected void evaluateVotes(List<Vote<AppendResponse>> votes) {
-      long sentEnd = segment.queue().getSentEnd() - segment.startSequence();
-      for (Vote<AppendResponse> vote : votes) {
-        if (vote.result() == Result.FENCED || vote.result() == Result.DELETED) {
-          scope.fail(
-              AppendCall.createFencedException(id, id.epoch(), vote.response().promisedEpoch()));
-        } else if (vote.response().acknowledged().end() > sentEnd) {
-          scope.fail(new RequestRefusedException(describeConflict(id)));
-        }
-      }
+    void handleVotes(List<Vote<AppendResponse>> votes) {
       if (votes.size() >= route.getQuorumSize()) {
         finish();
         query = null;
