@@ -61,7 +61,7 @@ final class FileVerifier {
   }
 
   /** Verifies a store that nothing else uses yet. */
-  static void verifyBlocking(StoreContext context, Suspects suspects) {
+  static void verifyBlocking(StoreContext context, Suspects suspects, ChunkPacker packer) {
     if (suspects.fileNames().isEmpty() && suspects.ranges().isEmpty()) {
       return;
     }
@@ -74,6 +74,15 @@ final class FileVerifier {
             context.damageHandler(),
             steps::add,
             () -> {});
+    for (IndexedLog log : context.table().listLogs()) {
+      packer.unpackChunks(log, verifier.suspectJournalFiles::overlaps);
+    }
+    for (Range range : suspects.ranges()) {
+      packer.unpackChunks(
+          range.log(),
+          extent ->
+              extent.firstIndex() < range.endIndex() && extent.endIndex() > range.startIndex());
+    }
     suspects.ranges().forEach(verifier::addRange);
     verifier.loadNextItems();
     while (!steps.isEmpty()) {

@@ -137,7 +137,9 @@ public final class JournalStore implements LogStore, AutoCloseable {
   public static JournalStore open(Disk disk, EventLoop loop, StoreSettings settings)
       throws IOException {
     try {
-      Recovery recovery = Recovery.readDirectory(new RetryingReader(disk));
+      Recovery recovery =
+          Recovery.readDirectory(
+              new RetryingReader(disk), Maintenance.getMaxUnpackedChunkCount(settings));
       if (recovery.hasLostState()) {
         LOGGER.warn(
             "State may be lost: journalGaps={} intactManifestCopyCount={} intactMetadataCopyCount={}",
@@ -158,7 +160,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   private void verifyFiles() {
-    FileVerifier.verifyBlocking(context, recovery.findSuspectFiles(disk));
+    FileVerifier.verifyBlocking(context, recovery.findSuspectFiles(disk), recovery.packer());
     // The listener first sees the logs without these records.
     var _ = damage.takeChangedLogs();
     damage.setChangeListener(() -> context.scheduleStep(0, this::reportChangedLogs));
@@ -214,6 +216,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
         .flush(() -> writeNodeMetadata(getNodeMetadata(), () -> recordStart(incarnation)));
     journal.openBatch();
     JournalEntries.encodeStart(journal.getEntries(), recovery.scan().gaps());
+    recovery.packer().unpackAllChunks(writer::foldIndex);
     for (IndexedLog log : table.listLogs()) {
       writer.foldIndex(log);
       log.trimCapacity();
@@ -288,7 +291,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
     Objects.requireNonNull(readsByGroup.get(group))
         .submitRead(
             new ReadBatcher.Request(
-                (IndexedLog) log,
+                prepareRead(log),
                 startIndexInclusive,
                 endIndexExclusive,
                 maxBytes,
@@ -310,7 +313,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
     Objects.requireNonNull(readsByGroup.get(group))
         .submitRead(
             new ReadBatcher.Request(
-                (IndexedLog) log,
+                prepareRead(log),
                 startIndexInclusive,
                 endIndexExclusive,
                 maxBytes,
@@ -328,7 +331,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
       MeasurementPrecision precision,
       LongConsumer callback) {
     measurer.measureRecords(
-        (IndexedLog) log, startIndexInclusive, endIndexExclusive, precision, callback);
+        prepareRead(log), startIndexInclusive, endIndexExclusive, precision, callback);
   }
 
   @Override
@@ -336,7 +339,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
       StoredLog log, long startIndexInclusive, long endIndexExclusive, int maxBytes) {
     return new RecordRead(
             context.reader(),
-            (IndexedLog) log,
+            prepareRead(log),
             startIndexInclusive,
             endIndexExclusive,
             maxBytes,
@@ -423,6 +426,14 @@ public final class JournalStore implements LogStore, AutoCloseable {
 
   private Listener getListener() {
     return Objects.requireNonNull(listener, "setListener must precede writes and reads");
+  }
+
+  private IndexedLog prepareRead(StoredLog storedLog) {
+    IndexedLog log = (IndexedLog) storedLog;
+    if (!isWritable) {
+      recovery.packer().unpackChunks(log, _ -> true);
+    }
+    return log;
   }
 
   private IndexedLog requireWritable(StoredLog storedLog) {

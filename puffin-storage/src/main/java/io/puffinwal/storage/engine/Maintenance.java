@@ -1,5 +1,6 @@
 package io.puffinwal.storage.engine;
 
+import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.FilePool;
@@ -155,7 +156,12 @@ final class Maintenance {
   private long getMaxReplayedWriteCount() {
     return Math.min(
         Math.max(MAX_REPLAYED_WRITE_COUNT, 8L * context.table().getLogCount()),
-        context.settings().heapBytes() / HEAP_BYTES_PER_REPLAYED_WRITE);
+        getMaxUnpackedChunkCount(context.settings()));
+  }
+
+  /** Returns how many chunks a replay may hold without a {@link ChunkPacker}. */
+  static long getMaxUnpackedChunkCount(StoreSettings settings) {
+    return settings.heapBytes() / HEAP_BYTES_PER_REPLAYED_WRITE;
   }
 
   /** Returns the size of the relocations whose sources only the next checkpoint can release. */

@@ -51,6 +51,7 @@ record Recovery(
     ManifestFiles manifestFiles,
     NodeMetadataFiles nodeMetadata,
     LogTable table,
+    ChunkPacker packer,
     JournalScanner.Result scan,
     List<Fingerprint> fingerprints,
     Set<Long> verifiedStamps,
@@ -59,6 +60,11 @@ record Recovery(
 
   /** Reads the disk without modifying it. Blocks. */
   static Recovery readDirectory(RetryingReader reader) throws IOException {
+    return readDirectory(reader, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #readDirectory(RetryingReader)}, but uses a {@link ChunkPacker}. */
+  static Recovery readDirectory(RetryingReader reader, long maxUnpackedCount) throws IOException {
     Disk disk = reader.disk();
     Map<String, Long> fileSizes = disk.listFiles();
     ManifestFiles manifestFiles = new ManifestFiles(reader);
@@ -70,12 +76,12 @@ record Recovery(
     }
     NodeMetadataFiles nodeMetadata = new NodeMetadataFiles(reader, manifestFiles);
     StreamFiles files = new StreamFiles(StreamId.JOURNAL, manifest.fileBytes(), fileSizes);
-    Replay replay = replayJournal(reader, files, manifest);
+    Replay replay = replayJournal(reader, files, manifest, maxUnpackedCount);
     boolean isCheckpointMissing = replay.isCheckpointMissing();
     Optional<Manifest> olderCopy = manifestFiles.findDivergentCopy();
     if (replay.scan().hasFormat1Batch() && olderCopy.isPresent()) {
       // Format 1 marks no checkpoint, so the newer copy may come from a discarded history.
-      Replay olderReplay = replayJournal(reader, files, olderCopy.get());
+      Replay olderReplay = replayJournal(reader, files, olderCopy.get(), maxUnpackedCount);
       if (!replay
           .replayer()
           .logsById
@@ -106,6 +112,7 @@ record Recovery(
         manifestFiles,
         nodeMetadata,
         replayer.table,
+        replayer.packer,
         scan,
         replayer.fingerprints,
         replayer.verifiedStamps == null || !scan.gaps().isEmpty() || isCheckpointMissing
@@ -115,10 +122,11 @@ record Recovery(
         hasLostState);
   }
 
-  private static Replay replayJournal(RetryingReader reader, StreamFiles files, Manifest manifest)
+  private static Replay replayJournal(
+      RetryingReader reader, StreamFiles files, Manifest manifest, long maxUnpackedCount)
       throws IOException {
     JournalScanner scanner = new JournalScanner(reader, files, manifest);
-    Replayer replayer = new Replayer();
+    Replayer replayer = new Replayer(maxUnpackedCount);
     JournalScanner.Result scan = scanner.replayEntries(replayer, List.of());
     List<Gap> reportedGaps =
         replayer.reportedGaps.stream()
@@ -126,7 +134,7 @@ record Recovery(
             .toList();
     if (!scan.gaps().containsAll(reportedGaps)) {
       // A gap's batches may have reappeared, but the later ones continue a history without them.
-      replayer = new Replayer();
+      replayer = new Replayer(maxUnpackedCount);
       scan = scanner.replayEntries(replayer, reportedGaps);
     }
     return new Replay(manifest.checkpoint(), replayer, scan);
@@ -234,6 +242,7 @@ record Recovery(
    */
   static final class Replayer implements JournalEntries.Handler {
     private final LogTable table = new LogTable();
+    private final ChunkPacker packer;
     private final Long2ObjectOpenHashMap<IndexedLog> logsByNumber = new Long2ObjectOpenHashMap<>();
     private final Map<QuorumLogId, IndexedLog> logsById = new HashMap<>();
     private final List<FileVerifier.Range> unreadableRanges = new ArrayList<>();
@@ -246,6 +255,10 @@ record Recovery(
     private List<Fingerprint> fingerprints = List.of();
     private @Nullable Set<Long> verifiedStamps;
     private @Nullable IndexedLog currentLog;
+
+    Replayer(long maxUnpackedCount) {
+      packer = new ChunkPacker(table, maxUnpackedCount);
+    }
 
     @Override
     public void handleSnapshot(
@@ -283,7 +296,7 @@ record Recovery(
     @Override
     public void handleChunk(Extent chunk) {
       if (currentLog != null) {
-        table.putExtent(currentLog, chunk);
+        packer.putChunk(currentLog, chunk);
       }
     }
 
@@ -314,7 +327,7 @@ record Recovery(
                   Math.max(
                       state.maxTimestampMillis(),
                       log.getId().hasTimestamps() ? timestampMillis : 0)));
-      table.putExtent(log, chunk);
+      packer.putChunk(log, chunk);
     }
 
     @Override

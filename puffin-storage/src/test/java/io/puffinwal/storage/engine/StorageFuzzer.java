@@ -40,7 +40,8 @@ public final class StorageFuzzer {
   }
 
   private static void replayEntries(byte[] input) {
-    JournalEntries.decodeEntries(Unpooled.wrappedBuffer(input), 0, new Recovery.Replayer());
+    JournalEntries.decodeEntries(
+        Unpooled.wrappedBuffer(input), 0, new Recovery.Replayer(Long.MAX_VALUE));
   }
 
   private static void decodeExtents(byte[] input) {
