@@ -23,6 +23,7 @@ final class SlowDownlink implements Network {
   private final Network endpoint;
   private final Predicate<String> isSlowAddress;
   private final List<ThrottledListener> listeners = new ArrayList<>();
+  private long transferredBytes;
 
   SlowDownlink(EventLoop loop, Network endpoint) {
     this(loop, endpoint, _ -> true);
@@ -46,13 +47,18 @@ final class SlowDownlink implements Network {
     return endpoint.connect(address, trafficClass, throttled);
   }
 
+  /** Returns the size of the frames that have passed the link. */
+  long getTransferredBytes() {
+    return transferredBytes;
+  }
+
   private void advanceTick() {
     List<ThrottledListener> busyListeners =
         listeners.stream().filter(listener -> !listener.frames.isEmpty()).toList();
     busyListeners.forEach(listener -> listener.receiveBytes(BYTES_PER_TICK / busyListeners.size()));
   }
 
-  private static final class ThrottledListener implements ConnectionListener {
+  private final class ThrottledListener implements ConnectionListener {
     private final ConnectionListener delegate;
     private final ArrayDeque<ByteBuf> frames = new ArrayDeque<>();
     private int receivedBytes;
@@ -79,6 +85,7 @@ final class SlowDownlink implements Network {
       while (!frames.isEmpty() && frames.element().readableBytes() <= receivedBytes) {
         ByteBuf frame = frames.remove();
         receivedBytes -= frame.readableBytes();
+        transferredBytes += frame.readableBytes();
         Frames.readFrame(frame, delegate::handleMessage);
       }
       if (frames.isEmpty()) {

@@ -20,6 +20,7 @@ class SlowLinkTailScenarioTest extends DirectClientScenario {
 
   private final SequenceSubscriber subscriber = new SequenceSubscriber();
   private LogWriter writer;
+  private SlowDownlink slowDownlink;
 
   @RepeatedTest(1)
   void newTailReceivesALargeRecord() {
@@ -94,13 +95,27 @@ class SlowLinkTailScenarioTest extends DirectClientScenario {
     assertThat(subscriber.sequences).containsExactly(0L, 1L, 2L);
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void tailOnASlowLinkStaysWithTheLastVoter() {
+    int recordCount = 40;
+    int recordBytes = 100_000;
+    startSlowReader().openReader("ledger/0").tailRecords(0).subscribe(subscriber);
+    runMillis(2_000);
+
+    for (int count = 0; count < recordCount; count++) {
+      waitForResult(writer.appendRecord(new byte[recordBytes]));
+    }
+    waitUntil(() -> subscriber.sequences.size() == 1 + recordCount);
+    runMillis(10_000);
+
+    assertThat(slowDownlink.getTransferredBytes()).isLessThan(recordCount * recordBytes * 3 / 2);
+  }
+
   private PuffinClient startSlowReader() {
     startCluster(createLargeSettings(1));
     writer = appendToLogs(connectClient(), 1, 1).getFirst();
     SimulatedProcess process = startClient().getProcess();
-    return connectClient(
-        process,
-        new SlowDownlink(process, network.createEndpoint(process)),
-        UnaryOperator.identity());
+    slowDownlink = new SlowDownlink(process, network.createEndpoint(process));
+    return connectClient(process, slowDownlink, UnaryOperator.identity());
   }
 }

@@ -40,13 +40,21 @@ public final class PushSubscription implements StreamTable.Handler, Subscription
     void handleEnd(EndCause cause);
   }
 
+  /** A channel that is slow again within this time has not recovered from the previous delay. */
+  private static final int RECOVERY_TICKS = 40;
+
   private final ClusterView cluster;
   private final SubscriptionTable table;
   private final QuorumLogId id;
   private final NodeChannel channel;
   private final Listener listener;
   private final long streamId;
-  private boolean hasUntriedVoter;
+  private final boolean hasUntriedVoter;
+  private boolean hasDeliveredRecords;
+
+  /** The tick of the subscription's start, or the last one in which its channel was slow. */
+  private long lastSlowTick;
+
   private long nextIndex;
   private boolean isEnded;
 
@@ -63,6 +71,7 @@ public final class PushSubscription implements StreamTable.Handler, Subscription
     this.channel = channel;
     this.listener = listener;
     id = request.id();
+    lastSlowTick = cluster.getTick();
     nextIndex = request.startIndexInclusive();
     streamId = cluster.getStreams().register(this);
   }
@@ -101,9 +110,17 @@ public final class PushSubscription implements StreamTable.Handler, Subscription
     return id;
   }
 
+  /**
+   * Leaves for a voter that may be faster. Once all have been tried, the reader's own link is the
+   * likely cause, and leaving would only transfer the pushes in flight again.
+   */
   @Override
-  public boolean hasUntriedVoter() {
-    return hasUntriedVoter;
+  public void handleSlowChannel() {
+    boolean isNewDelay = hasDeliveredRecords && cluster.getTick() - lastSlowTick >= RECOVERY_TICKS;
+    lastSlowTick = cluster.getTick();
+    if (hasUntriedVoter || isNewDelay) {
+      end(EndCause.NODE_UNAVAILABLE);
+    }
   }
 
   /** Returns true while a message, which may be a push of this subscription, is arriving. */
@@ -152,8 +169,7 @@ public final class PushSubscription implements StreamTable.Handler, Subscription
       end(EndCause.REPLICA_FAILED);
     } else {
       nextIndex = records.getEndIndex();
-      // No other voter has been tried for the next records.
-      hasUntriedVoter = true;
+      hasDeliveredRecords = true;
       listener.handlePush(records);
     }
   }

@@ -7,7 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /**
  * Watches the connections of all subscriptions of one event loop. A silent connection costs one
@@ -19,10 +19,8 @@ public final class SubscriptionTable implements Watcher {
     /** Called if its connection is silent or was lost. It must then remove itself. */
     void handleChannelLoss();
 
-    /** Returns true if a slow connection ends it too, because another node may be faster. */
-    default boolean hasUntriedVoter() {
-      return false;
-    }
+    /** Called at each tick in which a ping is overdue while a message is still arriving. */
+    default void handleSlowChannel() {}
   }
 
   /** Bounds the pings of a client that follows logs on many nodes. They then take turns. */
@@ -53,23 +51,21 @@ public final class SubscriptionTable implements Watcher {
     for (NodeChannel channel : channels) {
       if (!channel.isResponsive()) {
         // The answer to a ping may be queued behind a large push.
-        boolean isSilent = !channel.isReceivingMessage();
-        endSubscriptions(channel, subscription -> isSilent || subscription.hasUntriedVoter());
+        notifySubscriptions(
+            channel,
+            channel.isReceivingMessage()
+                ? Subscription::handleSlowChannel
+                : Subscription::handleChannelLoss);
       }
     }
   }
 
   @Override
   public void handleReconnect(NodeChannel channel) {
-    endSubscriptions(channel, subscription -> true);
+    notifySubscriptions(channel, Subscription::handleChannelLoss);
   }
 
-  private void endSubscriptions(NodeChannel channel, Predicate<Subscription> condition) {
-    for (Subscription subscription :
-        List.copyOf(subscriptionsByChannel.getOrDefault(channel, Set.of()))) {
-      if (condition.test(subscription)) {
-        subscription.handleChannelLoss();
-      }
-    }
+  private void notifySubscriptions(NodeChannel channel, Consumer<Subscription> handler) {
+    List.copyOf(subscriptionsByChannel.getOrDefault(channel, Set.of())).forEach(handler);
   }
 }
