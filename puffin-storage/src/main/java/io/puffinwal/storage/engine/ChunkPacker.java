@@ -85,6 +85,9 @@ final class ChunkPacker {
     ExtentCodec.encodeExtents(log, startPosition, endPosition, encodedRun.clear());
     runs.add(ByteBufUtil.getBytes(encodedRun));
     log.replaceExtents(startPosition, endPosition, placeholder);
+    if (endPosition - startPosition > MIN_RUN_LENGTH) {
+      log.trimCapacity();
+    }
     table.adjustLiveBytes(placeholder.getRecordBytes() - recordBytes);
   }
 

@@ -20,12 +20,17 @@ import java.util.List;
  */
 abstract class SegmentQuery extends QuorumCall<AppendResponse> {
   final OpenSegment segment;
+  private final long endSequence;
   private final boolean isDraining;
 
-  /** With {@code isDraining}, the query also tells full nodes that the segment drains. */
-  SegmentQuery(ClusterView cluster, OpenSegment segment, boolean isDraining) {
+  /**
+   * @param endSequence the end of the empty append, above the segment's start sequence
+   * @param isDraining whether the query also tells full nodes that the segment drains
+   */
+  SegmentQuery(ClusterView cluster, OpenSegment segment, long endSequence, boolean isDraining) {
     super(cluster, segment.scope(), segment.id().partition(), AppendResponse.class);
     this.segment = segment;
+    this.endSequence = endSequence;
     this.isDraining = isDraining;
   }
 
@@ -39,7 +44,7 @@ abstract class SegmentQuery extends QuorumCall<AppendResponse> {
         segment.id().epoch(),
         Position.ZERO,
         segment.lease().getConfirmedTombstoneGeneration(),
-        RecordBatch.createEmpty(segment.queue().getCommittedEnd() - segment.startSequence() + 1),
+        RecordBatch.createEmpty(endSequence - segment.startSequence()),
         Position.NO_TRUNCATION,
         isDraining);
   }

@@ -102,7 +102,7 @@ final class SegmentRetry {
   /** A binding has no response, so this query asks why it is refused. */
   private final class RefusalQuery extends SegmentQuery {
     RefusalQuery(boolean isDraining) {
-      super(SegmentRetry.this.cluster, SegmentRetry.this.segment, isDraining);
+      super(SegmentRetry.this.cluster, SegmentRetry.this.segment, committedEnd + 1, isDraining);
     }
 
     @Override

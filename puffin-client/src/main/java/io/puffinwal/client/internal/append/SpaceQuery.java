@@ -19,7 +19,7 @@ final class SpaceQuery extends SegmentQuery {
 
   /** Runs {@code requestSend} after each poll, and once {@link #hasFoundSpace}. */
   SpaceQuery(ClusterView cluster, OpenSegment segment, Runnable requestSend) {
-    super(cluster, segment, /* isDraining= */ false);
+    super(cluster, segment, segment.queue().getCommittedEnd(), /* isDraining= */ false);
     this.requestSend = requestSend;
   }
 
