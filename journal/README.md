@@ -332,12 +332,14 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [idle-fencing-without-zookeeper](idle-fencing-without-zookeeper.md) | 2027-01-09 | An idle writer learns of its successor without ZooKeeper | Holds |
 | [blocked-callback-holds-reserve-slots](blocked-callback-holds-reserve-slots.md) | 2027-01-09 | A blocked callback holds no reserve slot | Holds |
 | [two-wrong-clocks-and-a-slow-voter](two-wrong-clocks-and-a-slow-voter.md) | 2027-01-09 | A clock query waits for the deciding voter | Holds |
+| [slow-link-repeats-pushes](slow-link-repeats-pushes.md) | 2027-01-09 | A tail leaves its last voter only for a new delay | Holds |
 | [large-push-on-a-slow-link](large-push-on-a-slow-link.md) | 2027-01-09 | A tail keeps a push that is still arriving | Holds |
 | [closed-client-class-loader](closed-client-class-loader.md) | 2027-01-09 | A closed client releases its class loader | Holds |
 | [eviction-storm](eviction-storm.md) | 2027-01-09 | Evicted busy clients back off | Holds |
 | [trimmed-large-records](trimmed-large-records.md) | 2027-01-09 | A clipped extent is measured in the background, so truncated bytes become free whatever their neighbors' sizes | Holds |
 | [large-record-reads](large-record-reads.md) | 2027-01-09 | A read that exceeds its reservation queues again at its real size | Holds |
 | [stale-format-1-manifest](stale-format-1-manifest.md) | 2027-01-09 | Differing manifests of format 1 are both replayed | Holds |
+| [packed-replay](packed-replay.md) | 2027-01-09 | A replay that is too long for the heap keeps its chunks encoded until it may fold | Holds |
 | [index-roots-on-small-heaps](index-roots-on-small-heaps.md) | 2027-01-09 | Roots, walks, replays and the replica limit scale with the heap | Holds |
 | [full-node-checkpoints](full-node-checkpoints.md) | 2027-01-09 | A checkpoint's own bytes count as a cost, not as a reason for the next | Holds |
 | [full-xfs-start](full-xfs-start.md) | 2027-01-09 | A failed allocation counts only for a file with holes | Holds |

@@ -29,9 +29,7 @@ so takeovers now continue up to 9/8 of the old limit. Only new logs and the firs
 
 Counting roots in the replica limit was rejected: roots grow after their logs are admitted, so it would have had to refuse appends.
 
-A directory that 0.3.0 left with more writes after its checkpoint than the heap can replay still needs one start with a larger heap. The replay of 0.3.0 needs the same heap. **Open.** A replay cannot fold, because a write before the node has registered could hide a rollback of its disk (R20).
-Packing the extents until then does not help, because the start reads every root. The nodes that 0.3.0 wrote are in the journal, but no entry names them.
-`IndexMemoryTest.replaysTheJournalOfALargerHeapWithinItsOwn` is expected to fail.
+A directory that 0.3.0 left with more writes after its checkpoint than the heap can replay is the subject of [packed-replay](packed-replay.md).
 
 ## Test
 

@@ -13,6 +13,8 @@ The push was discarded on arrival, and the next voter pushed another copy. A tai
 **The first fix** stayed with the first voter, and needed one copy. Another tester (a model) slowed only that voter's path: the record then took 35 s, where 0.3.0 needed 0.5 s through another zone.
 The second fix counted voters that had failed long before, which a third tester (a model) showed. A subscription that has delivered records may now be left again.
 
+**The third fix** undid the gain for a series of records, as a fourth tester (a model) showed: [slow-link-repeats-pushes](slow-link-repeats-pushes.md).
+
 **Cost.** If the reader's own link is slow, it receives one copy from each voter, as a hedged read does.
 
 **Tests.** `establishedTailReceivesALargeRecord`, `tailLeavesAVoterWhosePathAloneIsSlow` and `tailLeavesTheLastVoterIfThatBecomesSlowLater` in `SlowLinkTailScenarioTest`. A consumer uses the same code, and has no test of its own.

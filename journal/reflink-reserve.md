@@ -1,15 +1,25 @@
 # A reserve that shares blocks with a copy
 
-2027-01-09. A known limit, written down in [the full volume](full-volume-and-damaged-files.md). Open; no fix was built.
+2027-01-09. A known limit, written down in [the full volume](full-volume-and-damaged-files.md). Open; no complete fix exists.
 
 ## How it shows
 
 After a reflink copy or a snapshot of the data directory, each overwrite needs new blocks. If the volume then fills, a write inside the reserve fails. The node acknowledges nothing more, and restarts until there is space. No record is lost.
 
-## Why it is open
+## Why no fix can work
 
-If the copy is made while the volume is full, no block of the directory can be written, so no complete fix exists. A partial one would unshare the reserve, the manifests and each reused file while there is still space.
-`FALLOC_FL_UNSHARE_RANGE` does that on XFS only, and a full XFS volume refuses it for shared and unshared files alike, so it also needs `FIEMAP`. No call reveals a thin volume's snapshot.
+The candidate was to unshare the files that the node writes next, with `FALLOC_FL_UNSHARE_RANGE`. It was tried on an XFS volume of 320 MiB, with files of 8 MiB and `cp --reflink=always`:
+
+| Free space at the copy | Unshare | Write on the full volume to the unshared file | To another written file | To an allocated file that was never written |
+|---|---|---|---|---|
+| Most of the volume | Succeeds | Succeeds | `ENOSPC` | Succeeds |
+| 1 MiB | `ENOSPC` | `ENOSPC` | `ENOSPC` | Succeeds |
+
+A copy succeeds on a nearly full volume, and nothing notifies the node of it. No block that was ever written can then be overwritten, and deleting its file frees nothing.
+Only blocks that were never written remain, and the next copy takes those that the node has written since. So no design can keep sealing and truncating within a fixed space.
+
+Unsharing would help only on XFS, and only if the volume fills later. It also fails on a full volume for a file that shares nothing, so the pool would need `FIEMAP` to decide which released files to reuse.
+No call reveals a thin volume's snapshot. That partial mechanism was not built: the bug costs only availability, and ends when the copy is deleted.
 
 ## Test
 
