@@ -11,10 +11,13 @@ and is no continuous source. The new incarnation was to stop a process that had 
 
 After an accepted fork or an unproven `--accept-unreachable`, such a node keeps its incarnation too. Those rebuilds raise its minimum disk incarnation, at which 0.3.0 restarts by itself, so no process survives that the new incarnation would have stopped.
 
-**Still open.** After a fork in which at most one history has joins, a process of 0.3.0 that still serves exits with code 4, and must be started again. No record is at risk. Only a raised minimum disk incarnation would restart it,
-and that makes it copy its whole directory and fails the health check. Letting it run on was rejected: two histories can assign one member id, and only a restart is known to discard what it joined under that id.
+**A fork in which at most one history has joins.** Only a raised minimum disk incarnation would restart a process of 0.3.0, and that makes it copy its whole directory. Letting it run on was first rejected, because two histories can assign one member id.
+That needs a join that the process has not seen. So a process whose state includes the joins of all histories keeps its incarnation, and rejoins like one that did not answer. So does an unreachable one, since after a fork the proof needs an answer from every node that a quorum can include.
+
+For a serving process that lacks a join, the command refuses before it writes, and names the node. Such a node restarts by itself once it reads the flagged store or polls a peer of the other history. The automatic rebuild never merges such a fork.
+No real process of 0.3.0 was run through these cases.
 
 **Rejected.** Raising the horizon makes nodes accept a rebuilt state that does not descend from theirs. A lower incarnation makes 0.3.0 restart, but `trust-disks` and the export rely on incarnations that only grow.
 
 **Tests.** `RebuildPlannerTest.keepsIncarnationOfUnreachableNodeOfRelease030`, `doesNotSupersedeNodeOfRelease030AfterFork`, `restartsServingNodeOfRelease030AfterAcceptedFork`,
-and the expected failure `doesNotSupersedeServingNodeOfRelease030AfterForkWithoutJoins`.
+`doesNotSupersedeServingNodeOfRelease030AfterForkWithoutJoins` and `waitsForServingNodeOfRelease030ThatLacksJoinsOfAnotherHistory`.

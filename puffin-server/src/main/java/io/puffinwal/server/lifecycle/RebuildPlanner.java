@@ -367,22 +367,40 @@ final class RebuildPlanner {
 
   /**
    * A process of release 0.3.0 takes a new incarnation for a successor's, and exits. It keeps its
-   * incarnation instead if its disk is given up, which restarts it, or if it has not answered. It
-   * then still rejoins like a restarted disk, and it restarts if it has used a later state, from
-   * which the rebuilt one does not descend.
+   * incarnation instead if its disk is given up, which restarts it, if it has not answered, or if
+   * its state has every join. It then still rejoins like a restarted disk, and it restarts if it
+   * has used a later state, from which the rebuilt one does not descend.
    */
   private boolean keepsIncarnation(NodeInfo node, boolean isProven, boolean isGivenUp) {
     if (keepsServing(node.id()) || node.incarnation() == 0) {
       return true;
     }
     int maxFeatureLevel = node.release().maxFeatureLevel();
+    if (maxFeatureLevel < Release.MIN_FEATURE_LEVEL
+        || maxFeatureLevel >= Release.RELEASE_031_FEATURE_LEVEL) {
+      return false;
+    }
     NodeCopy copy = copyByNodeId.get(node.id());
-    return maxFeatureLevel >= Release.MIN_FEATURE_LEVEL
-        && maxFeatureLevel < Release.RELEASE_031_FEATURE_LEVEL
-        && (copy == null
-            ? isGivenUp || (isProven && !isForked())
-            // A node refuses a state that lacks its disk's incarnation.
-            : isGivenUp && copy.status == Status.SERVING && copy.incarnation == node.incarnation());
+    if (copy == null) {
+      // After a fork, the proof requires an answer from every node that a quorum can include.
+      return isGivenUp || isProven;
+    }
+    // A node refuses a state that lacks its disk's incarnation.
+    if (copy.status != Status.SERVING || copy.incarnation != node.incarnation()) {
+      return false;
+    }
+    if (!isGivenUp && !includesAllJoins(copy.stored)) {
+      throw new ClusterOperationException(
+          "Node %s runs release %s, and has not detected that another history has completed joins; nothing was changed. Restart it unless it restarts by itself, and run the command again."
+              .formatted(node.id(), node.release().version()));
+    }
+    return true;
+  }
+
+  /** Otherwise a member id of the rebuilt state may stand for a join of another process. */
+  private boolean includesAllJoins(@Nullable StoredClusterState stored) {
+    return stored != null
+        && heads.stream().allMatch(head -> stored.lineage().includesJoins(head.lineage()));
   }
 
   /** A disk that one history has given up may have been started again in another. */

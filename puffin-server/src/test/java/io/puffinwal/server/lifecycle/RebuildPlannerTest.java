@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RebuildPlannerTest {
   private static final Release RELEASE_030 = new Release("0.3.0", Release.TIMESTAMP_FEATURE_LEVEL);
@@ -117,14 +116,33 @@ class RebuildPlannerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A rebuild that merges a fork without giving up disks makes a process of 0.3.0 exit",
-      withExceptions = AssertionError.class)
   void doesNotSupersedeServingNodeOfRelease030AfterForkWithoutJoins() {
     StoredClusterState rebuilt = rebuildForkOfRelease030(/* hasRivalJoins= */ false);
 
     assertThat(rebuilt.state().getNode("c1").incarnation())
         .isIn(INCARNATION, rebuilt.lineage().horizonVersion());
+  }
+
+  @Test
+  void waitsForServingNodeOfRelease030ThatLacksJoinsOfAnotherHistory() {
+    ClusterState joining = ClusterStates.createInitial(3, 1, 1);
+    joining =
+        joining.withNode(
+            joining.getNode("c1").withIncarnation(INCARNATION).withRelease(RELEASE_030));
+    StoredClusterState first = StoredClusterState.createFirst(joining);
+    StoredClusterState joined =
+        first.createSuccessor(ClusterStates.completeJoins(joining, _ -> true), 1);
+    StoredClusterState restored = first.createSuccessor(joining, 2);
+    SortedMap<String, NodeCopy> copies = new TreeMap<>();
+    for (String nodeId : List.of("a1", "b1")) {
+      copies.put(nodeId, new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, joined, 0));
+    }
+    copies.put(
+        "c1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, INCARNATION, restored, 0));
+    var planner = new RebuildPlanner(copies, Map.of(), null);
+
+    assertThatThrownBy(() -> planner.createPlan(/* acceptsUnreachable= */ false, Instant.EPOCH))
+        .hasMessageContaining("Node c1 runs release 0.3.0");
   }
 
   private static StoredClusterState rebuildForkOfRelease030(boolean hasRivalJoins) {
