@@ -25,8 +25,16 @@ a listed, obsolete segment of a committed entry. Unlisted segments stay as befor
 
 One archive read per cycle of the collector for each such log, only while a given-up disk or a kept copy exists. The append path and the formats are unchanged.
 
-**Open:** an open that merges or expires a released archive before the collector has read it removes the proof. Those segments stay until the disk is reconciled.
-`logDeletionRemovesSegmentsOfAnArchiveThatIsMergedAtOnce` shows the merge, as an expected failure. No fix was attempted.
+## An open removed that proof
+
+An open right after the deletion merged the archive without its released segments, or forgot it because its ranges had expired. The collector had not read it yet, so the segments stayed.
+
+- An archive now keeps every segment that has had records, released or not, until the archive is forgotten. That adds at most those segments to archives that hold their epochs' ranges anyway.
+- A deletion gives each archive with retained segments an expiry beyond the greatest retention. The next opener replaces that with a whole retention period, as it does for a wrong clock. A merge keeps the latest expiry.
+
+`logDeletionRemovesSegmentsOfAnArchiveThatIsMergedAtOnce` and `logDeletionRemovesSegmentsOfAnArchiveThatHasExpired` fail without this. Trims from the deleting owner were rejected, because it can exit before it has read the archives.
+
+Clients of 0.3.0 merge and delete as before. An outcome retention near 0 leaves the collector no time. Such segments stay like any leftover, until the disk is reconciled.
 
 ## Wrong guesses
 

@@ -153,12 +153,14 @@ public record MetadataEntry(
             history.oldestResolvableEpoch(), List.copyOf(archives), List.copyOf(ranges)));
   }
 
-  /** Returns the ranges, and the segments that are not obsolete, up to {@code lastEpoch}. */
+  /**
+   * Returns the ranges, and the segments that have had records, up to {@code lastEpoch}. While a
+   * given-up disk exists, nodes delete a released segment only if it is listed (R15).
+   */
   public Archive.Content selectContent(long lastEpoch) {
     return new Archive.Content(
         segments.stream()
-            .filter(
-                segment -> segment.epoch() <= lastEpoch && !segment.isObsolete(retainedSequence))
+            .filter(segment -> segment.epoch() <= lastEpoch && !segment.isObsolete(0))
             .toList(),
         history.ranges().stream().filter(range -> range.epoch() <= lastEpoch).toList());
   }
@@ -203,9 +205,23 @@ public record MetadataEntry(
     return withRetainedSequence(Math.max(retainedSequence, Math.min(sequence, truncationPoint)));
   }
 
-  /** R14: closes the open segment at {@code endSequence}, and truncates and releases everything. */
+  /**
+   * R14: closes the open segment at {@code endSequence}, and truncates and releases everything. No
+   * node has trimmed the archived segments yet, so their archives get an invalid expiry, which the
+   * next opener replaces with a whole retention period.
+   */
   public MetadataEntry deleteLog(long endSequence) {
-    return withSegments(List.copyOf(closeSegments(endSequence, epoch)))
+    List<Archive> archives =
+        history.archives().stream()
+            .map(
+                archive ->
+                    archive.hasSegmentsFrom(retainedSequence)
+                        ? archive.withExpirySeconds(Long.MAX_VALUE)
+                        : archive)
+            .toList();
+    return replaceHistory(
+            closeSegments(endSequence, epoch),
+            new EpochHistory(history.oldestResolvableEpoch(), archives, history.ranges()))
         .withIsDeleted(true)
         .withTruncationPoint(endSequence)
         .releaseBelow(endSequence);

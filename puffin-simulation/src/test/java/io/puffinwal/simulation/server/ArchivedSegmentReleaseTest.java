@@ -4,16 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R15 and R27: the release of archived segments while a given-up disk exists. */
+@Tag("slow")
 class ArchivedSegmentReleaseTest extends RebuildFixture {
   private static final String LOG_NAME = "archived";
   private static final int EPOCH_COUNT = 20;
@@ -28,12 +30,8 @@ class ArchivedSegmentReleaseTest extends RebuildFixture {
     killNodes(List.of("a0", "b0"));
     startNodes(List.of("a0"));
     declareGone("b0", "a0");
-    SimulatedProcess process = cluster.createProcess("writer");
-    client =
-        PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
-            .setMaxEntryItemCount(8)
-            .build(process, cluster.createNetwork(process));
-    writeEpochs();
+    client = createClient(cluster.createProcess("writer"), 8);
+    writeEpochs(EPOCH_COUNT);
     assertThat(listInitialSegments()).hasSize(2 * (EPOCH_COUNT - 1));
   }
 
@@ -54,19 +52,34 @@ class ArchivedSegmentReleaseTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A merged archive omits released segments, which then stay as orphans",
-      withExceptions = AssertionError.class)
   void logDeletionRemovesSegmentsOfAnArchiveThatIsMergedAtOnce() {
     waitForResult(writer.deleteLog());
-    writeEpochs();
+    writeEpochs(EPOCH_COUNT);
     cluster.runFor(COLLECTION_DURATION);
 
     assertThat(listInitialSegments()).isEmpty();
   }
 
-  private void writeEpochs() {
-    for (int count = 0; count < EPOCH_COUNT; count++) {
+  /** An opener forgets an expired and released archive that 256 ranges follow. */
+  @Test
+  void logDeletionRemovesSegmentsOfAnArchiveThatHasExpired() {
+    writeEpochs(400);
+    SimulatedProcess process = cluster.createProcess("writer");
+    cluster.listNodes().stream()
+        .filter(SimulatedNode::isUp)
+        .forEach(node -> node.getProcess().stepClock(Duration.ofDays(2).toNanos()));
+    process.stepClock(Duration.ofDays(2).toNanos());
+    client = createClient(process, 8);
+    waitForResult(client.describeLog(LOG_NAME));
+    waitForResult(writer.deleteLog());
+    writeEpochs(EPOCH_COUNT);
+    cluster.runFor(COLLECTION_DURATION);
+
+    assertThat(listInitialSegments()).isEmpty();
+  }
+
+  private void writeEpochs(int epochCount) {
+    for (int count = 0; count < epochCount; count++) {
       writer = waitForResult(client.openWriter(LOG_NAME));
       waitForResult(writer.appendRecord(new byte[8]));
     }

@@ -338,6 +338,12 @@ abstract class RebuildFixture {
     return createClient(cluster.createProcess("operator"));
   }
 
+  PuffinClient createClient(SimulatedProcess process, int maxEntryItemCount) {
+    return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
+        .setMaxEntryItemCount(maxEntryItemCount)
+        .build(process, cluster.createNetwork(process));
+  }
+
   private PuffinClient createClient(SimulatedProcess loop) {
     return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
         .build(loop, cluster.createNetwork(loop));

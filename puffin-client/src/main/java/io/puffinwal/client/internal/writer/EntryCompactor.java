@@ -167,7 +167,14 @@ final class EntryCompactor {
     // Two histories (R22) can grant one epoch, and must not store different archives under one id.
     int ordinal =
         QuorumLogId.FIRST_ARCHIVE_ORDINAL + cluster.getLoop().getRandom().nextInt(1 << 28);
-    Archive archive = content.createReference(entry.epoch(), ordinal);
+    Archive reference = content.createReference(entry.epoch(), ordinal);
+    // A deletion may have postponed the expiry of an absorbed archive.
+    long expirySeconds =
+        entry.history().archives().stream()
+            .filter(absorbed -> !loaded.history().archives().contains(absorbed))
+            .mapToLong(Archive::expirySeconds)
+            .reduce(reference.expirySeconds(), Math::max);
+    Archive archive = reference.withExpirySeconds(expirySeconds);
     QuorumLogId id = archive.getId(metadataLogId);
     RecordBatch record =
         RecordBatch.create(id, 0, List.of(MetadataEntryCodec.encodeArchive(content)));
