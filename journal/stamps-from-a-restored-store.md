@@ -35,12 +35,18 @@ A stamp above the node's own stored generation stays in memory. After a restart,
 
 One test each of `LeaseScenarioTest` and `RepairScenarioTest` dropped every `GetStatus` between nodes to hide an orphan, which now also stopped the stamps. They drop those about metadata logs, and their assertions are unchanged.
 
-## What the argument assumes
+## Two gaps in that argument
 
-Both cases below follow from reading, were not reproduced, and need a restored store too.
+Its author had noted both from reading. A third developer (a model) reproduced and fixed them. Neither was run on real processes, or carried on to an acknowledged append.
 
-- Steps 1 and 3 count a generation that a voter knows only from a peer, in memory. It is lost if no voter of the partition has stored it, and all of them restart or are replaced in the restored history, which forks it. The rebuild of that fork raises every stamp.
-- A joiner that copies a stamp 64 or more generations ahead of its own state, and then restarts, can decode it as a lower one.
+**A generation that only a peer had reported.** All voters of a partition knew generation 1 from a peer's message, confirmed a lease of it, and restarted on a backup with generation 0. That history is a fork, but nothing rebuilds it while the
+other nodes are unreachable. It forgot the tombstone at generation 2, where the lease is still valid. A node now confirms a lease only up to the generation of the cluster state on its disk, in `RenewLeases` and in a metadata log's status.
+It still refuses by the greatest generation that it knows. Clients of 0.3.0 already take the quorum's minimum. The test is `restartedVotersHaveConfirmedNoGenerationThatTheyHaveLost`; the oracle checks no expiry during a fork, so it has its own assertion.
+
+**A copied stamp far ahead.** A joiner at generation 0 stored a source's stamp 71, which it would decode as -56 after a restart. A joiner now drops the stamps of a page whose generation exceeds its stored one, and stamps those tombstones itself.
+The test is `joinerStoresNoStampThatItWouldDecodeAsALowerOne`.
+
+Both tests fail without their fix. A voter that knows a generation from a peer now renews no lease to it until it has the cluster state too, which it fetches from peers every 200 ms while it cannot use the store.
 
 Nodes of 0.3.0 stamp as before until they are upgraded.
 

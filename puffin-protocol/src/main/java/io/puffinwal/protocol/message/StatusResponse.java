@@ -7,7 +7,8 @@ import io.puffinwal.protocol.ReplicaState;
  * A replica's durable state. With the results NOT_VOTER and EXPIRED_GENERATION the state is empty
  * and means nothing.
  *
- * @param tombstoneGeneration the greatest tombstone generation that the node knows
+ * @param tombstoneGeneration the greatest tombstone generation that the node knows, or for a
+ *     metadata log, whose quorum confirms leases, that it has stored
  * @param missingRecordCount retained records that the replica has yet to copy from its peers
  * @param wallClockSeconds the Unix time on the node's clock
  * @param principal the requester's authenticated name, or empty

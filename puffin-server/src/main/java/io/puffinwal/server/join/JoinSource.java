@@ -211,11 +211,16 @@ final class JoinSource {
 
   /** Sets {@link #lastId} if {@code page} exhausts {@link #remainingBytes}. */
   private void addStates(ReplicaPage page) {
+    // R15: a stamp above the stored generation could be decoded as a lower one after a restart.
+    boolean keepsStamps =
+        page.tombstoneGeneration() <= context.cluster().getState().tombstoneGeneration();
     Iterator<ReplicaSummary> summaries = page.replicas().iterator();
     while (summaries.hasNext() && lastId == null) {
       ReplicaSummary summary = summaries.next();
       if (filter.test(summary.id())) {
-        states.put(summary.id(), summary.state());
+        ReplicaState state = summary.state();
+        states.put(
+            summary.id(), state.isDeleted() && !keepsStamps ? ReplicaState.TOMBSTONE : state);
         remainingBytes -=
             HEAP_BYTES_PER_STATE
                 + summary.id().name().getLength()

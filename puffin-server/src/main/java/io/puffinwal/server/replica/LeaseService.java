@@ -37,7 +37,7 @@ final class LeaseService {
     Partition partition = table.getPartition(request.partition());
     // The answer confirms the next generation, which may belong to a history that was lost.
     Result result =
-        request.confirmedTombstoneGeneration() >= table.getTombstoneGeneration()
+        request.confirmedTombstoneGeneration() >= table.getStoredTombstoneGeneration()
             ? Result.EXPIRED_GENERATION
             : table.checkSegmentAdmission(partition, request.confirmedTombstoneGeneration());
     BitSet openIndexes =

@@ -355,7 +355,9 @@ public final class ReplicaService {
             result,
             partition.getMemberId(),
             partition.getGeneration(),
-            table.getTombstoneGeneration(),
+            id.isMetadataLog()
+                ? table.getStoredTombstoneGeneration()
+                : table.getTombstoneGeneration(),
             ReplicaTable.getStateOrEmpty(replica),
             replica == null ? Position.ZERO : replica.getAcknowledged(),
             replica == null ? 0 : replica.getMissingRecordCount(),

@@ -66,6 +66,7 @@ public final class ReplicaTable {
   private Consumer<Replica> entryListener = _ -> {};
   private Consumer<Replica> truncationListener = _ -> {};
   private long tombstoneGeneration;
+  private long storedTombstoneGeneration;
   private long missingRecordCount;
   private long missingOrphanRecordCount;
 
@@ -285,6 +286,14 @@ public final class ReplicaTable {
     return tombstoneGeneration;
   }
 
+  /**
+   * Returns the tombstone generation of the cluster state on this node's disk. It bounds the leases
+   * that this node confirms, because a restart loses a generation that only a peer has reported.
+   */
+  long getStoredTombstoneGeneration() {
+    return storedTombstoneGeneration;
+  }
+
   /** Must precede the use of a peer's state, which may rest on a tombstone that has expired. */
   public void raiseTombstoneGeneration(long newTombstoneGeneration) {
     tombstoneGeneration = Math.max(tombstoneGeneration, newTombstoneGeneration);
@@ -328,7 +337,8 @@ public final class ReplicaTable {
   }
 
   public void updateClusterState(ClusterState state) {
-    raiseTombstoneGeneration(state.tombstoneGeneration());
+    storedTombstoneGeneration = state.tombstoneGeneration();
+    raiseTombstoneGeneration(storedTombstoneGeneration);
     missingRecordCount = 0;
     missingOrphanRecordCount = 0;
     for (Partition partition : partitions) {
