@@ -21,7 +21,7 @@ Two entries were compared only in the segments that both still list. Empty and t
 The second check does not run in other joins. Within one history, a stale minority can commit the remains of a deleted segment after its tombstones have expired (R15), which would stop a healthy partition.
 The first idea, to consult the comparing node's own replica of the segment, has that flaw, and misses segments on other nodes.
 
-Ranges that one entry has archived or forgotten are not compared.
+Forgotten ranges are not compared. For archived ones, see [conflict-in-archives](conflict-in-archives.md).
 
 ## Tests
 

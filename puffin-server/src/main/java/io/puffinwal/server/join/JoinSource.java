@@ -19,6 +19,7 @@ import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -80,6 +81,24 @@ final class JoinSource {
 
   static boolean includesNode(List<JoinSource> sources, String nodeId) {
     return sources.stream().anyMatch(source -> source.entry.nodeId().equals(nodeId));
+  }
+
+  static List<QuorumLogId> listMetadataLogIds(List<JoinSource> sources) {
+    return sources.stream()
+        .flatMap(source -> source.states.keySet().stream())
+        .filter(QuorumLogId::isMetadataLog)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns this node's state of {@code id}, if it is a source, and those of {@code sources}. */
+  static List<ReplicaState> listStates(
+      ReplicaTable table, Partition partition, QuorumLogId id, List<JoinSource> sources) {
+    List<ReplicaState> states = new ArrayList<>();
+    states.add(
+        ReplicaTable.getStateOrEmpty(partition.isJoinSource() ? table.findReplica(id) : null));
+    sources.forEach(source -> states.add(source.states.getOrDefault(id, ReplicaState.EMPTY)));
+    return states;
   }
 
   CommitSet.Entry getEntry() {

@@ -14,8 +14,8 @@ import io.puffinwal.server.replica.ReplicaTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -61,27 +61,20 @@ final class OpenSegmentCheck {
     table = context.table();
   }
 
-  /** Checks the metadata logs that this node and {@code sources} hold of {@code partition}. */
-  void start(Partition partition, List<JoinSource> sources) {
-    Set<QuorumLogId> ids = new LinkedHashSet<>();
-    sources.forEach(source -> ids.addAll(source.getStates().keySet()));
-    ids.stream()
-        .filter(QuorumLogId::isMetadataLog)
-        .forEach(id -> addReplacements(id, listStates(partition, id, sources)));
+  /**
+   * Checks the metadata logs that this node and {@code sources} hold of {@code partition}.
+   *
+   * @param archivedCounts the result of the {@link ArchiveCheck}
+   */
+  void start(Partition partition, List<JoinSource> sources, Map<QuorumLogId, Long> archivedCounts) {
+    for (QuorumLogId id : JoinSource.listMetadataLogIds(sources)) {
+      addReplacements(id, JoinSource.listStates(table, partition, id, sources), archivedCounts);
+    }
     readNextPartition();
   }
 
-  /** Returns this node's state first. */
-  private List<ReplicaState> listStates(
-      Partition partition, QuorumLogId id, List<JoinSource> sources) {
-    List<ReplicaState> states = new ArrayList<>();
-    states.add(
-        ReplicaTable.getStateOrEmpty(partition.isJoinSource() ? table.findReplica(id) : null));
-    sources.forEach(source -> states.add(source.getStates().getOrDefault(id, ReplicaState.EMPTY)));
-    return states;
-  }
-
-  private void addReplacements(QuorumLogId id, List<ReplicaState> states) {
+  private void addReplacements(
+      QuorumLogId id, List<ReplicaState> states, Map<QuorumLogId, Long> archivedCounts) {
     ReplicaState later = states.stream().max(Comparator.comparing(ReplicaState::position)).get();
     for (ReplicaState earlier : states) {
       MetadataEntry entry =
@@ -91,11 +84,14 @@ final class OpenSegmentCheck {
       Segment segment = entry == null ? null : entry.findOpenSegment();
       MetadataEntry laterEntry = segment == null ? null : MetadataEntries.decodeEntry(later);
       if (segment != null && laterEntry != null) {
-        long maxCount = ConflictRules.computeMaxRecordCount(segment, laterEntry);
+        QuorumLogId segmentId = segment.getId(id.name());
+        long maxCount =
+            archivedCounts.getOrDefault(
+                segmentId, ConflictRules.computeMaxRecordCount(segment, laterEntry));
         if (maxCount < Long.MAX_VALUE && segment.partition() < table.getPartitions().size()) {
           replacementsByPartition
               .computeIfAbsent(segment.partition(), _ -> new ArrayList<>())
-              .add(new Replacement(id, earlier, later, segment.getId(id.name()), maxCount));
+              .add(new Replacement(id, earlier, later, segmentId, maxCount));
         }
       }
     }
@@ -160,7 +156,7 @@ final class OpenSegmentCheck {
 
   /** A tombstone of the other history would override the states, so each one counts by itself. */
   private long computeCommitEnd(Partition partition, QuorumLogId id, List<JoinSource> sources) {
-    List<ReplicaState> states = listStates(partition, id, sources);
+    List<ReplicaState> states = JoinSource.listStates(table, partition, id, sources);
     // R5: commit positions are not durable, but what a quorum has acknowledged is committed.
     long provenEnd =
         states.stream()

@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -270,11 +271,16 @@ final class PartitionJoin {
     }
 
     void start() {
+      new ArchiveCheck(context, partition, completeSources, tailScope, this::checkAcceptedFork)
+          .checkNextLogs();
+    }
+
+    private void checkAcceptedFork(Map<QuorumLogId, Long> archivedCounts) {
       if (isBarrier || !AcceptedFork.isAccepted(context.cluster())) {
         startMerges();
       } else if (AcceptedFork.hasUnmergedMember(context.cluster(), membership)) {
         new OpenSegmentCheck(context, availability, tailScope, this::compareRecords)
-            .start(partition, completeSources);
+            .start(partition, completeSources, archivedCounts);
       } else if (isOwnSource) {
         startMerges();
       } else {

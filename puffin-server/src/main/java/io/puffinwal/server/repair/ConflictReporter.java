@@ -10,7 +10,9 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.replica.ArchiveComparison;
 import io.puffinwal.server.replica.MetadataEntries;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -18,7 +20,9 @@ import io.puffinwal.server.replica.ReplicaTable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +38,12 @@ import org.slf4j.LoggerFactory;
 final class ConflictReporter implements ReplicaTable.ConflictListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConflictReporter.class);
 
+  /** Bounds the memory of the replaced entries. One contradiction suffices to stop a partition. */
+  private static final int MAX_COMPARISON_COUNT = 64;
+
   private final NodeContext context;
   private final Set<QuorumLogId> checkedSegmentIds = new HashSet<>();
+  private int comparisonCount;
 
   ConflictReporter(NodeContext context) {
     this.context = context;
@@ -46,7 +54,21 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
     if (id.isMetadataLog()) {
       stopPartition(id, left, right);
     } else if (checkedSegmentIds.add(id)) {
-      new SegmentCheck(id, () -> stopPartition(id, left, right)).start();
+      new SegmentCheck(id, _ -> stopPartition(id, left, right)).start();
+    }
+  }
+
+  @Override
+  public void checkSealedEnd(QuorumLogId id, ReplicaState left, ReplicaState right) {
+    long commitEnd = Math.max(left.commit().end(), right.commit().end());
+    Consumer<Segment> compareEnds =
+        segment -> {
+          if (segment.isClosed() && commitEnd > segment.endSequence() - segment.startSequence()) {
+            stopPartition(id, left, right);
+          }
+        };
+    if (checkedSegmentIds.add(id)) {
+      new SegmentCheck(id, compareEnds).start();
     }
   }
 
@@ -70,6 +92,19 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
             () -> partition.setUnrecordedConflict(false));
   }
 
+  /** A voter must not delay its response, so unlike a joiner it reads the archives afterwards. */
+  @Override
+  public void handleSkippedEpochs(QuorumLogId id, ReplicaState earlier, ReplicaState later) {
+    ArchiveComparison comparison =
+        comparisonCount < MAX_COMPARISON_COUNT
+            ? ArchiveComparison.createIfNeeded(id, earlier, later)
+            : null;
+    if (comparison != null) {
+      comparisonCount++;
+      context.loop().execute(() -> comparison.compareRanges(context, _ -> comparisonCount--));
+    }
+  }
+
   private static ClusterState markConflict(ClusterState state, int partition) {
     List<Membership> partitions = new ArrayList<>(state.partitions());
     partitions.set(partition, partitions.get(partition).markConflict());
@@ -79,14 +114,14 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
   /** One read of a segment's metadata log, which is repeated until a quorum answers. */
   private final class SegmentCheck {
     private final QuorumLogId segmentId;
-    private final Runnable onInUse;
+    private final Consumer<Segment> onInUse;
     private final QuorumLogId metadataLogId;
     private final Membership membership;
     private ReplicaState latestState = ReplicaState.EMPTY;
     private int missingVoteCount;
     private boolean isFinished;
 
-    SegmentCheck(QuorumLogId segmentId, Runnable onInUse) {
+    SegmentCheck(QuorumLogId segmentId, Consumer<Segment> onInUse) {
       this.segmentId = segmentId;
       this.onInUse = onInUse;
       ClusterState state = context.cluster().getState();
@@ -142,21 +177,17 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
             .loadArchives(
                 entry,
                 archive -> archive.containsEpoch(segmentId.epoch()),
-                loaded -> {
-                  if (isSegmentInUse(loaded)) {
-                    onInUse.run();
-                  }
-                });
+                loaded -> findUsedSegment(loaded).ifPresent(onInUse));
       }
     }
 
-    private boolean isSegmentInUse(@Nullable MetadataEntry entry) {
-      return entry != null
-          && entry.segments().stream()
-              .anyMatch(
-                  segment ->
-                      segment.getId(segmentId.name()).equals(segmentId)
-                          && !segment.isObsolete(entry.retainedSequence()));
+    private Optional<Segment> findUsedSegment(@Nullable MetadataEntry entry) {
+      return entry == null
+          ? Optional.empty()
+          : entry.segments().stream()
+              .filter(segment -> segment.getId(segmentId.name()).equals(segmentId))
+              .filter(segment -> !segment.isObsolete(entry.retainedSequence()))
+              .findFirst();
     }
   }
 }

@@ -40,6 +40,19 @@ public final class ConflictRules {
     return omitsCommit(left, right.commit()) || omitsCommit(right, left.commit());
   }
 
+  /**
+   * R9: an open that needs no marker leaves only a seal, so that {@code other} contradicts no
+   * position. Returns true if it has committed records beyond such a {@code state}, which may also
+   * merely lag.
+   */
+  static boolean exceedsSealedEnd(QuorumLogId id, ReplicaState state, ReplicaState other) {
+    return !id.isMetadataLog()
+        && state.promisedEpoch() > id.epoch()
+        && state.commit().end() == state.position().end()
+        && other.commit().epoch() == id.epoch()
+        && other.commit().end() > state.position().end();
+  }
+
   /** Every position after a committed one includes the committed records. */
   private static boolean omitsCommit(ReplicaState state, Position commit) {
     return omitsCommit(state.position(), commit) || omitsCommit(state.commit(), commit);
@@ -80,8 +93,7 @@ public final class ConflictRules {
     long committedCount = Math.max(earlier.commit().end(), isListCommitted ? 1 : 0);
     if (hasPositionConflict
         || later.position().end() <= committedCount
-        || areRangesContradictory(earlierEntry, laterEntry)
-        || areRangesContradictory(laterEntry, earlierEntry)) {
+        || areRangesContradictory(earlierEntry, laterEntry)) {
       return true;
     }
     int laterIndex = 0;
@@ -101,9 +113,14 @@ public final class ConflictRules {
 
   /**
    * R13: an epoch's range is final, even in an entry that never commits, and outlasts the epoch's
-   * segments. Returns true if {@code other} excludes one of the ranges of {@code entry}.
+   * segments. Ranges in an archive that is not loaded are not compared.
    */
-  private static boolean areRangesContradictory(MetadataEntry entry, MetadataEntry other) {
+  static boolean areRangesContradictory(MetadataEntry left, MetadataEntry right) {
+    return hasExcludedRange(left, right) || hasExcludedRange(right, left);
+  }
+
+  /** Returns true if {@code other} excludes one of the ranges of {@code entry}. */
+  private static boolean hasExcludedRange(MetadataEntry entry, MetadataEntry other) {
     long firstEpoch = computeFirstListedEpoch(other.history());
     Iterator<EpochHistory.Range> otherRanges =
         other.history().ranges().stream().filter(range -> range.epoch() >= firstEpoch).iterator();

@@ -36,6 +36,12 @@ public final class ReplicaTable {
 
     /** Like {@link #handleContradiction}, for states that are proven to be of two histories. */
     void stopPartition(QuorumLogId id, ReplicaState left, ReplicaState right);
+
+    /** Called when one state of a segment has committed records that the sealed other lacks. */
+    void checkSealedEnd(QuorumLogId id, ReplicaState left, ReplicaState right);
+
+    /** Called when a voter has replaced an entry with one that is more than one epoch later. */
+    void handleSkippedEpochs(QuorumLogId id, ReplicaState earlier, ReplicaState later);
   }
 
   /** Learns of segment replicas as they enter and leave the table. */
@@ -135,6 +141,9 @@ public final class ReplicaTable {
             segment -> getStateOrEmpty(findReplica(segment.getId(id.name()))).position().end() > 0);
     if (areContradictory) {
       Objects.requireNonNull(conflictListener).handleContradiction(id, left, right);
+    } else if (ConflictRules.exceedsSealedEnd(id, left, right)
+        || ConflictRules.exceedsSealedEnd(id, right, left)) {
+      Objects.requireNonNull(conflictListener).checkSealedEnd(id, left, right);
     }
     return !areContradictory;
   }
@@ -416,6 +425,11 @@ public final class ReplicaTable {
       if (!state.position().equals(previous.position())
           || !state.commit().equals(previous.commit())) {
         entryListener.accept(replica);
+      }
+      if (state.position().epoch() - previous.position().epoch() > 1
+          && conflictListener != null
+          && replica.getPartition().isVoter()) {
+        conflictListener.handleSkippedEpochs(id, previous, state);
       }
     } else if (state.commit().truncationIndex() > previous.commit().truncationIndex()) {
       truncationListener.accept(replica);

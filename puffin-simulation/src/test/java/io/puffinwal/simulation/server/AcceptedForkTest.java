@@ -104,6 +104,34 @@ class AcceptedForkTest extends RebuildFixture {
         .containsExactly("second-history");
   }
 
+  /** The first history has archived every epoch of the second. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void archivesDoNotHideAConflict(int secondEpochCount) {
+    startCluster(1, 1);
+    String name = findLog(0);
+    createFork(
+        () -> writeEpochs(name, 60, "first-history"),
+        () -> writeEpochs(name, secondEpochCount, "second-history"));
+
+    acceptFork();
+
+    assertThat(cluster.getState().getMembership(0).hasConflict()).isTrue();
+    resolveConflicts();
+    var records = runClient(client -> client.openReader(name).readRecords(1, 2, 1 << 10));
+    assertThat(records)
+        .extracting(record -> new String(record.payload(), UTF_8))
+        .containsExactly("second-history");
+  }
+
+  private void writeEpochs(String name, int epochCount, String payload) {
+    PuffinClient client = createClient(cluster.createProcess("operator"), 8);
+    for (int count = 0; count < epochCount; count++) {
+      waitForResult(waitForResult(client.openWriter(name)).appendRecord(payload.getBytes(UTF_8)));
+    }
+    client.close();
+  }
+
   @Test
   void takeoversWithoutRecordsAreNoConflict() {
     startCluster(1, 1);
