@@ -245,7 +245,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [registration-migrated-the-state](registration-migrated-the-state.md) | 2027-01-09 | Only a starting node migrates the cluster state | Holds |
 | [oversized-consumer-migration](oversized-consumer-migration.md) | 2027-01-09 | An oversized change fails alone, and an upgrade that cannot fit is refused | Holds |
 | [delayed-rebuild-write](delayed-rebuild-write.md) | 2027-01-09 | The oracle treats a delayed rebuild as a restore, and a repeated initialization as another cluster | Holds |
-| [rebuild-ends-earlier-release](rebuild-ends-earlier-release.md) | 2027-01-09 | A node of 0.3.0 keeps its incarnation in a rebuild, unless that merges a fork without rival joins | Partly open |
+| [rebuild-ends-earlier-release](rebuild-ends-earlier-release.md) | 2027-01-09 | A node of 0.3.0 keeps its incarnation in a rebuild, or the rebuild waits for its restart | Holds |
 | [simulated-initialization](simulated-initialization.md) | 2027-01-09 | The simulated operator initializes again only on the advice of the rebuild command | Holds |
 | [stale-marks-stop-new-cluster](stale-marks-stop-new-cluster.md) | 2027-01-09 | `cluster init` resets the disk marks of an earlier cluster | Holds |
 | [cursors-after-a-fork](cursors-after-a-fork.md) | 2027-01-09 | Giving up a history gives every consumer a new id | Holds |
@@ -253,8 +253,9 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [unverified-consumer-reset](unverified-consumer-reset.md) | 2027-01-09 | A node resets a consumer only after quorum reads show its cursor beyond the end | Holds |
 | [ambiguous-segments](ambiguous-segments.md) | 2027-01-09 | After an accepted fork, joins compare the records of 0.2.0 | Holds |
 | [conflict-after-empty-takeovers](conflict-after-empty-takeovers.md) | 2027-01-09 | Epoch ranges and open segments reveal conflicts that segment lists hide | Holds |
+| [conflict-in-archives](conflict-in-archives.md) | 2027-01-09 | Nodes compare archived ranges, and the end of a segment that was closed without a marker | Holds; one case is open |
 | [segments-of-given-up-disks](segments-of-given-up-disks.md) | 2027-01-09 | Unlisted segments stay while a given-up disk or a kept copy exists | Holds |
-| [archived-segments-of-deleted-logs](archived-segments-of-deleted-logs.md) | 2027-01-09 | The collector reads a released archive while unlisted segments stay | Holds; one case is open |
+| [archived-segments-of-deleted-logs](archived-segments-of-deleted-logs.md) | 2027-01-09 | The collector reads a released archive while unlisted segments stay | Holds |
 | [orphans-block-removal](orphans-block-removal.md) | 2027-01-09 | The missing records of orphans do not block the removal of a node that they wait for | Holds |
 | [large-tail-copies](large-tail-copies.md) | 2027-01-09 | Joins and relays reserve a tail's memory, and a queued read does not time out | Holds |
 | [large-record-repair](large-record-repair.md) | 2027-01-09 | Repair charges each response with its real size | Holds |
