@@ -51,6 +51,11 @@ public final class MoveWaitOptions {
           ". Waiting until these nodes are healthy or drained: "
               + String.join(", ", progress.unhealthyNodeIds());
     }
+    if (progress.pendingMoveCount() > 0 && !nodeIdsWithoutSpace.isEmpty()) {
+      text +=
+          ". These nodes lack the space for further partitions, so truncate logs or add nodes: "
+              + String.join(", ", nodeIdsWithoutSpace);
+    }
     if (!progress.isComplete() && !text.equals(lastProgressText)) {
       System.err.println(text);
       lastProgressText = text;

@@ -29,7 +29,7 @@ final class RebalanceCommand extends AdminCommand {
       clientOptions.printResult(
           Map.of("balanced", false, "nodesWithoutSpace", nodeIds),
           () ->
-              "No further partition can move. These nodes are at least three quarters full, and keep less than an even share: "
+              "No further partition can move. These nodes are at least three quarters full or lack the space for another partition, and keep less than an even share: "
                   + String.join(", ", nodeIds));
     }
   }

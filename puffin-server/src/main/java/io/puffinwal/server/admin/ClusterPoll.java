@@ -11,6 +11,7 @@ import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.placement.NodeAssessment;
 import io.puffinwal.server.placement.PartitionPlanner;
 import io.puffinwal.server.report.NodeReporter;
 import java.util.Comparator;
@@ -116,6 +117,8 @@ public record ClusterPoll(
         state.partitions().stream().map(membership -> membership.members().get(zoneIndex)).toList();
     int pendingMoveCount =
         (int) members.stream().filter(member -> member.targetNodeId().equals(nodeId)).count();
+    Predicate<String> isReceiver =
+        id -> pendingMoveCount > 0 && state.getZoneIndex(id) == zoneIndex;
     return computeProgress(
         pendingMoveCount,
         state.partitions().stream()
@@ -127,12 +130,8 @@ public record ClusterPoll(
             .count(),
         membership -> membership.formerNodeIds().contains(nodeId),
         excludesOrphans,
-        pendingMoveCount == 0
-            ? List.of()
-            : listUnhealthyNodeIds().stream()
-                .filter(id -> state.getZoneIndex(id) == zoneIndex)
-                .toList(),
-        List.of());
+        listUnhealthyNodeIds().stream().filter(isReceiver).toList(),
+        listNodeIdsWithoutSpace().stream().filter(isReceiver).toList());
   }
 
   /** Returns true if the controller keeps the node as a standby even while it drains. */
@@ -152,8 +151,11 @@ public record ClusterPoll(
   }
 
   public MoveProgress computeRebalanceProgress() {
+    List<String> nodeIdsWithoutSpace = listNodeIdsWithoutSpace();
+    Predicate<String> canReceive =
+        nodeId -> hasFreeSpace(nodeId) && !nodeIdsWithoutSpace.contains(nodeId);
     return computeProgress(
-        PartitionPlanner.countPendingMoves(state, this::hasFreeSpace),
+        PartitionPlanner.countPendingMoves(state, canReceive),
         state.partitions().stream()
             .filter(membership -> membership.countVoters() < state.zones().size())
             .count(),
@@ -161,8 +163,22 @@ public record ClusterPoll(
         /* excludesOrphans= */ false,
         listUnhealthyNodeIds(),
         PartitionPlanner.listNodesBelowEvenShare(state).stream()
-            .filter(nodeId -> !hasFreeSpace(nodeId))
+            .filter(canReceive.negate())
             .toList());
+  }
+
+  private List<String> listNodeIdsWithoutSpace() {
+    Map<String, NodeAssessment> assessments = new TreeMap<>();
+    reports.forEach(
+        (nodeId, report) ->
+            assessments.put(
+                nodeId,
+                NodeAssessment.UNKNOWN
+                    .withLiveBytes(report.liveBytes())
+                    .withCapacityBytes(report.capacityBytes())
+                    .withNearlyFullBytes(report.nearlyFullBytes())
+                    .withPartitionSizes(report.partitionSizes())));
+    return PartitionPlanner.listNodesWithoutSpace(state, assessments);
   }
 
   private List<String> listUnhealthyNodeIds() {

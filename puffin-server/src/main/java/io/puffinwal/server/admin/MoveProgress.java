@@ -10,7 +10,7 @@ import java.util.List;
  * @param historyPartitionCount moved partitions not yet known to be complete on every voter
  * @param missingRecordCount records that the voters of the moved partitions have yet to copy
  * @param unhealthyNodeIds active nodes that get their share only once they are healthy
- * @param nodeIdsWithoutSpace active nodes that stay below their share, for lack of free space
+ * @param nodeIdsWithoutSpace active nodes that lack the space for further partitions
  */
 public record MoveProgress(
     int pendingMoveCount,

@@ -5,6 +5,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeReport;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -138,6 +139,40 @@ public final class PartitionPlanner {
           .forEach(node -> nodeIds.add(node.info.id()));
     }
     return nodeIds;
+  }
+
+  /**
+   * Returns the assessed, active nodes that have space for none of the partitions that a drain or
+   * balancing would move to them.
+   */
+  public static List<String> listNodesWithoutSpace(
+      ClusterState state, Map<String, NodeAssessment> assessments) {
+    List<String> nodeIds = new ArrayList<>();
+    for (int zoneIndex = 0; zoneIndex < state.zones().size(); zoneIndex++) {
+      ZonePlan plan = new ZonePlan(state, zoneIndex, state.partitions(), assessments);
+      plan.listNodes().stream()
+          .filter(node -> !node.isDraining() && assessments.containsKey(node.info.id()))
+          .filter(node -> lacksSpaceForMoves(plan, node))
+          .forEach(node -> nodeIds.add(node.info.id()));
+    }
+    return nodeIds;
+  }
+
+  private static boolean lacksSpaceForMoves(ZonePlan plan, ZonePlan.Node receiver) {
+    int[] partitions =
+        plan.listNodes().stream()
+            .filter(node -> node.isDraining() || isDonor(plan, node, receiver))
+            .flatMapToInt(node -> node.partitions.stream())
+            .toArray();
+    return partitions.length > 0
+        && Arrays.stream(partitions)
+            .noneMatch(
+                partition -> plan.hasSpaceForPartition(receiver, partition, MAX_SPACE_FRACTION));
+  }
+
+  private static boolean isDonor(ZonePlan plan, ZonePlan.Node node, ZonePlan.Node receiver) {
+    return node.partitions.cardinality()
+        > Math.max(receiver.partitions.cardinality() + 1, (int) plan.getEvenShare());
   }
 
   /** Returns true if the node has room for the records of partitions that move to it. */
@@ -282,11 +317,7 @@ public final class PartitionPlanner {
     List<ZonePlan.Node> donors =
         plan.listNodes().stream()
             .filter(node -> node.assessment.isHealthy())
-            .filter(
-                node ->
-                    node.partitions.cardinality()
-                        > Math.max(
-                            receiver.partitions.cardinality() + 1, (int) plan.getEvenShare()))
+            .filter(node -> isDonor(plan, node, receiver))
             .sorted(Comparator.comparingInt(node -> -node.partitions.cardinality()))
             .toList();
     boolean isAnyNodeBehind =

@@ -11,6 +11,7 @@ import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.protocol.message.NodeReport.PartitionSize;
 import io.puffinwal.protocol.message.SecurityFindings;
 import io.puffinwal.server.admin.AdminClient;
 import io.puffinwal.server.admin.ClusterPoll;
@@ -18,6 +19,7 @@ import io.puffinwal.server.admin.HealthCause;
 import io.puffinwal.server.admin.HealthCause.Kind;
 import io.puffinwal.server.admin.HealthEvaluator;
 import io.puffinwal.server.admin.HealthReport;
+import io.puffinwal.server.admin.MoveProgress;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
@@ -301,6 +303,55 @@ class AdminClientTest {
   }
 
   @Test
+  void drainNamesNodeWithoutSpaceForAnyPartition() {
+    ClusterState state = cluster.getState();
+    ClusterState draining = state.withNode(state.getNode("b1").withMode(NodeInfo.Mode.DRAINING));
+
+    assertThat(createPoll(draining, 10).computeDrainProgress("b1").nodeIdsWithoutSpace()).isEmpty();
+    assertThat(createPoll(draining, 40).computeDrainProgress("b1").nodeIdsWithoutSpace())
+        .containsExactly("b0");
+  }
+
+  @Test
+  void finishesRebalanceAndNamesNodeWithoutSpaceForAnyPartition() {
+    ClusterState state = cluster.getState();
+    ClusterState unbalanced =
+        state.withPartitions(
+            state.partitions().stream()
+                .map(membership -> membership.removeVoter(1, "b1").completeJoin(1))
+                .toList());
+
+    MoveProgress withSpace = createPoll(unbalanced, 10).computeRebalanceProgress();
+    MoveProgress withoutSpace = createPoll(unbalanced, 40).computeRebalanceProgress();
+
+    assertThat(withSpace.pendingMoveCount()).isEqualTo(32);
+    assertThat(withSpace.nodeIdsWithoutSpace()).isEmpty();
+    assertThat(withoutSpace.pendingMoveCount()).isZero();
+    assertThat(withoutSpace.nodeIdsWithoutSpace()).containsExactly("b0");
+  }
+
+  /**
+   * Returns a poll of {@code state} in which b0 is half full, and each partition on b1 has {@code
+   * partitionSizePercent} of a node's capacity.
+   */
+  private ClusterPoll createPoll(ClusterState state, int partitionSizePercent) {
+    ClusterPoll poll = waitForResult(client::pollCluster);
+    long capacityBytes = poll.reports().get("b0").capacityBytes();
+    List<PartitionSize> sizes =
+        IntStream.range(0, state.partitions().size())
+            .mapToObj(index -> new PartitionSize(index, capacityBytes * partitionSizePercent / 100))
+            .toList();
+    poll.reports()
+        .compute(
+            "b0",
+            (_, report) ->
+                copyReport(report, 0, 0, capacityBytes / 2, List.of(new PartitionSize(0, 0))));
+    poll.reports().compute("b1", (_, report) -> copyReport(report, 0, 0, 1, sizes));
+    return new ClusterPoll(
+        state, poll.firstReports(), poll.reports(), poll.failures(), poll.checks());
+  }
+
+  @Test
   void refusesRemovalThatIsExecutedAfterAnUndrain() {
     cluster.getNode("b1").getProcess().pause();
     changeNode(ChangeNode.of(Operation.DRAIN, "b1"));
@@ -420,12 +471,22 @@ class AdminClientTest {
 
   private static NodeReport replaceRepairCounts(
       NodeReport report, int unsynchronizedCount, long missingCount) {
+    return copyReport(
+        report, unsynchronizedCount, missingCount, report.liveBytes(), report.partitionSizes());
+  }
+
+  private static NodeReport copyReport(
+      NodeReport report,
+      int unsynchronizedCount,
+      long missingCount,
+      long liveBytes,
+      List<PartitionSize> partitionSizes) {
     return new NodeReport(
         report.generationSum(),
         report.isActiveController(),
         report.capacityBytes(),
         report.usedBytes(),
-        report.liveBytes(),
+        liveBytes,
         report.isFull(),
         report.writtenBytesPerSecond(),
         report.syncLatencyMicros(),
@@ -439,7 +500,7 @@ class AdminClientTest {
         report.stateVersion(),
         report.confirmedVersion(),
         report.nearlyFullBytes(),
-        report.partitionSizes(),
+        partitionSizes,
         report.isReadStalled(),
         report.missingOrphanRecordCount());
   }
