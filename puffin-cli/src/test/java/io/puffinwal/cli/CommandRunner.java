@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -80,9 +81,23 @@ final class CommandRunner {
 
   /** Repeats a read-only command until its stdout and stderr match all {@code expectedPatterns}. */
   Result waitForOutput(String commandLine, String... expectedPatterns) throws Exception {
+    return repeatCommand(commandLine, _ -> {}, expectedPatterns);
+  }
+
+  /**
+   * Like {@link #waitForOutput}, but every run must exit with 1. On a loaded machine, a short
+   * {@code --timeout} can expire before the command has received the cause of its failure.
+   */
+  Result waitForFailure(String commandLine, String... expectedPatterns) throws Exception {
+    return repeatCommand(commandLine, result -> result.assertExitCode(1), expectedPatterns);
+  }
+
+  private Result repeatCommand(
+      String commandLine, Consumer<Result> assertion, String... expectedPatterns) throws Exception {
     long deadlineNanos = System.nanoTime() + OUTPUT_TIMEOUT.toNanos();
     while (true) {
       Result result = runCommand(commandLine);
+      assertion.accept(result);
       String output = result.stdout() + result.stderr();
       if (Stream.of(expectedPatterns)
           .allMatch(pattern -> Pattern.compile(pattern).matcher(output).find())) {

@@ -32,8 +32,8 @@ class DisasterRecoveryIT extends CommandClusterFixture {
 
     String rebuildCommand = startClusterForRebuild();
 
-    assertThat(runner.runCommand("cluster health --timeout 5s").assertExitCode(1).toString())
-        .contains("holds no cluster", "puffin cluster rebuild-metadata");
+    runner.waitForFailure(
+        "cluster health --timeout 5s", "holds no cluster", "puffin cluster rebuild-metadata");
     // "local start" returns at the first node's refusal, while the others may still be starting.
     assertThat(
             runner

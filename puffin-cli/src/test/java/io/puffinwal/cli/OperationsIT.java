@@ -17,6 +17,9 @@ import org.junit.jupiter.api.Test;
 class OperationsIT extends CommandClusterFixture {
   private static final String RECORDS = "first\nsecond\n";
 
+  /** With a timeout of 10 s each, these attempts last as long as the timeout of other commands. */
+  private static final int MAX_ATTEMPT_COUNT = 6;
+
   @Test
   void appendSaysThatTheClusterIsFull() throws Exception {
     runner.startCluster("");
@@ -92,10 +95,8 @@ class OperationsIT extends CommandClusterFixture {
   @Test
   void reportsUnknownOutcomeWithoutMajority() throws Exception {
     runner.startCluster("");
-    Process writer = runner.startCommand("log append orders --timeout 10s");
+    Process writer = startWriterWithOneRecord();
     try {
-      writer.outputWriter().append("acknowledged\n").flush();
-      assertThat(writer.inputReader().readLine()).isEqualTo("0");
       openCluster().getNodes().subList(0, 2).forEach(node -> node.process().kill());
 
       writer.outputWriter().append("pending\n").flush();
@@ -193,8 +194,24 @@ class OperationsIT extends CommandClusterFixture {
     runner.runSuccessfully("certificate issue --principal operator --directory foreign");
 
     assertThat(runner.runSuccessfully("log read orders").stdout()).isEqualTo(RECORDS);
-    assertThat(readWithIdentity("cluster/tls/guest.pem")).contains("guest");
-    assertThat(readWithIdentity("foreign/operator.pem")).contains("TLS");
+    assertReadIsRefused("cluster/tls/guest.pem", "guest");
+    assertReadIsRefused("foreign/operator.pem", "TLS");
+  }
+
+  /** The short timeout also covers the first record, so its expiry there selects a new log. */
+  private Process startWriterWithOneRecord() throws Exception {
+    for (int attempt = 1; ; attempt++) {
+      Process writer = runner.startCommand("log append orders-%d --timeout 10s".formatted(attempt));
+      writer.outputWriter().append("acknowledged\n").flush();
+      String sequence = writer.inputReader().readLine();
+      if (sequence != null) {
+        assertThat(sequence).isEqualTo("0");
+        return writer;
+      }
+      String stderr = writer.errorReader().readAllAsString();
+      assertThat(stderr).containsPattern("timed out|within --timeout");
+      assertThat(attempt).as("attempt count; stderr=%s", stderr).isLessThan(MAX_ATTEMPT_COUNT);
+    }
   }
 
   private long countConditionChanges() throws IOException {
@@ -206,12 +223,10 @@ class OperationsIT extends CommandClusterFixture {
     return count;
   }
 
-  private String readWithIdentity(String file) throws Exception {
-    return runner
-        .runCommand(
-            "log read orders --timeout 10s --tls-certificate %s --tls-key %s".formatted(file, file))
-        .assertExitCode(1)
-        .stderr();
+  private void assertReadIsRefused(String file, String expectedCause) throws Exception {
+    String command =
+        "log read orders --timeout 10s --tls-certificate %s --tls-key %s".formatted(file, file);
+    assertThat(runner.waitForFailure(command, expectedCause).stderr()).contains(expectedCause);
   }
 
   private JsonNode startClusterWithRecords(String flags) throws Exception {

@@ -105,8 +105,9 @@ class RollingUpgradeIT extends CommandClusterFixture {
     runner.setPreferredClasses(oldRelease);
     assertThat(runner.runCommand("node start --config cluster/a1.yaml").assertExitCode(1).stderr())
         .contains("Data directory", "is at feature level 5");
-    assertThat(runner.runCommand("log list --timeout 3s").assertExitCode(1).stderr())
-        .contains("clientVersions=3-3 nodeVersion=5");
+    String expectedCause = "clientVersions=3-3 nodeVersion=5";
+    assertThat(runner.waitForFailure("log list --timeout 3s", expectedCause).stderr())
+        .contains(expectedCause);
     runner.setPreferredClasses(newRelease);
     runner.startCluster("--tls");
     runner.runSuccessfully("cluster health --wait 2m");

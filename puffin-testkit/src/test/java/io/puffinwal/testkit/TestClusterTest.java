@@ -34,10 +34,13 @@ class TestClusterTest {
   private static final String LOG = "payments";
 
   private final TestCluster cluster = TestCluster.start();
-  private final PuffinClient client =
-      PuffinClient.createBuilder(cluster.getEndpoints())
-          .setOperationTimeout(Duration.ofMinutes(1))
-          .build();
+  private final PuffinClient client = createClient(cluster);
+
+  private static PuffinClient createClient(TestCluster cluster) {
+    return PuffinClient.createBuilder(cluster.getEndpoints())
+        .setOperationTimeout(Duration.ofMinutes(1))
+        .build();
+  }
 
   @AfterEach
   void closeCluster() {
@@ -107,7 +110,7 @@ class TestClusterTest {
   @Test
   void fencedWriterDoesNotConsumeUnknownOutcome() {
     LogWriter fencedWriter = client.openWriter(LOG).join();
-    try (PuffinClient successor = PuffinClient.createBuilder(cluster.getEndpoints()).build()) {
+    try (PuffinClient successor = createClient(cluster)) {
       LogWriter writer = successor.openWriter(LOG).join();
 
       cluster.forceUnknownOutcome(LOG, AppendOutcome.COMMITTED);
@@ -148,8 +151,7 @@ class TestClusterTest {
     Set<Thread> initialThreads = Thread.getAllStackTraces().keySet();
     List<String> initialSockets = listSockets();
     try (TestCluster secondCluster = TestCluster.start();
-        PuffinClient secondClient =
-            PuffinClient.createBuilder(secondCluster.getEndpoints()).build()) {
+        PuffinClient secondClient = createClient(secondCluster)) {
       appendText(secondClient.openWriter(LOG).join(), "first").join();
       secondCluster.fenceLog(LOG);
       secondCluster.loseMajority();

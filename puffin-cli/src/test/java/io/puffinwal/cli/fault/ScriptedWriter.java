@@ -7,12 +7,14 @@ import io.puffinwal.bench.history.record.Payloads;
 import io.puffinwal.cli.local.JavaCommand;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.UnavailableException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.lang.ProcessBuilder.Redirect;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 
 /**
  * A writer in its own JVM. It prints its epoch, and then one line per outcome, such as {@code 7
@@ -91,7 +93,7 @@ final class ScriptedWriter implements AutoCloseable {
   public static void main(String[] arguments) throws IOException {
     String log = arguments[1];
     PuffinClient client = PuffinClient.createBuilder(arguments[0]).build();
-    LogWriter writer = client.openWriter(log).join();
+    LogWriter writer = openWriter(client, log);
     System.out.println(writer.getEpoch());
     long nextSequence = writer.getSettledEndSequence();
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
@@ -112,6 +114,24 @@ final class ScriptedWriter implements AutoCloseable {
       }
     }
     client.close();
+  }
+
+  /**
+   * Repeats an open that times out, for as long as the fixture's clients wait. The client keeps its
+   * default timeout, which a test's pause must exceed.
+   */
+  private static LogWriter openWriter(PuffinClient client, String log) {
+    long deadlineNanos = System.nanoTime() + ClusterFixture.OPERATION_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return client.openWriter(log).join();
+      } catch (CompletionException exception) {
+        if (!(exception.getCause() instanceof UnavailableException)
+            || System.nanoTime() - deadlineNanos >= 0) {
+          throw exception;
+        }
+      }
+    }
   }
 
   private static synchronized void printOutcome(

@@ -90,20 +90,36 @@ class MutualTlsTest {
     String address = startServer(nodeTls);
     NettyRuntime client = startRuntime(clientTls);
     assertThat(sendRequestFrom(client, address)).isEqualTo("principal=ledger");
-    Instant notAfter = Instant.now().plusSeconds(10);
+    long validitySeconds = 10;
+    while (!tryVerifyResumptionAfterExpiry(client, address, validitySeconds)) {
+      validitySeconds *= 2;
+    }
+  }
+
+  /** Returns false if the first connections have outlasted {@code validitySeconds}. */
+  private boolean tryVerifyResumptionAfterExpiry(
+      NettyRuntime client, String address, long validitySeconds) throws Exception {
+    Instant notAfter = Instant.now().plusSeconds(validitySeconds).truncatedTo(ChronoUnit.SECONDS);
     TlsSettings expiringTls = authority.issueCertificate("puffin-node-a2", HOSTS, notAfter);
     String expiringAddress = startServer(expiringTls);
     NettyRuntime expiringClient = startRuntime(expiringTls);
     SSLContext expiringContext = createJdkContext(expiringTls);
-    assertThat(sendRequestFrom(client, expiringAddress)).isEqualTo("principal=ledger");
-    assertThat(sendRequestFrom(expiringClient, address)).isEqualTo("principal=puffin-node-a2");
-    assertThat(isAdmitted(expiringContext, address)).isTrue();
+    String expiringServerResponse = sendRequestFrom(client, expiringAddress);
+    String expiringClientResponse = sendRequestFrom(expiringClient, address);
+    boolean wasAdmitted = isAdmitted(expiringContext, address);
+    if (!Instant.now().isBefore(notAfter)) {
+      return false;
+    }
+    assertThat(expiringServerResponse).isEqualTo("principal=ledger");
+    assertThat(expiringClientResponse).isEqualTo("principal=puffin-node-a2");
+    assertThat(wasAdmitted).isTrue();
 
     waitUntil(() -> Instant.now().isAfter(notAfter.plusSeconds(1)));
 
     assertThat(isAdmitted(expiringContext, address)).isFalse();
     assertThat(sendRequestFrom(expiringClient, address)).contains("certificate has expired");
     assertThat(sendRequestFrom(client, expiringAddress)).contains("certificate is not accepted");
+    return true;
   }
 
   @Test

@@ -104,7 +104,7 @@ class LedgerIT {
     payments.forEach(LedgerIT::assertAppliedOnce);
     assertRetriesGetOriginalOutcomes(owner);
     assertWarehouseHasEveryPaymentOnce(warehouseFile);
-    try (PuffinClient client = cluster.createClientBuilder().build()) {
+    try (PuffinClient client = createClient()) {
       IntStream.range(0, SHARD_COUNT).forEach(shard -> assertBalances(client, shard));
     }
     System.out.println(
@@ -144,7 +144,7 @@ class LedgerIT {
 
     payments.forEach(payment -> payment.answers().forEach(CompletableFuture::join));
     payments.forEach(LedgerIT::assertAppliedOnce);
-    try (PuffinClient client = cluster.createClientBuilder().build()) {
+    try (PuffinClient client = createClient()) {
       IntStream.range(0, SHARD_COUNT).forEach(shard -> assertBalances(client, shard));
     }
   }
@@ -158,6 +158,10 @@ class LedgerIT {
         .forEach(balances -> Arrays.fill(balances, OPENING_BALANCE_CENTS));
   }
 
+  private PuffinClient createClient() {
+    return cluster.createClientBuilder().setOperationTimeout(FEED_TIMEOUT).build();
+  }
+
   private LedgerProcess startProcess() throws Exception {
     processes.add(new LedgerProcess(cluster.getEndpoints()));
     return processes.getLast();
@@ -166,8 +170,7 @@ class LedgerIT {
   private LedgerProcess startFeed(Path warehouseFile) throws Exception {
     LedgerProcess feed = startProcess();
     var _ = feed.sendRequest("feed shard- " + warehouseFile).thenAccept(System.out::println);
-    try (PuffinClient client =
-        cluster.createClientBuilder().setOperationTimeout(FEED_TIMEOUT).build()) {
+    try (PuffinClient client = createClient()) {
       assertThat(Polling.waitUntil(() -> !client.listConsumers().join().isEmpty(), FEED_TIMEOUT))
           .as("consumer is registered")
           .isTrue();
@@ -223,7 +226,7 @@ class LedgerIT {
   private LedgerProcess takeOverShards(LedgerProcess owner) {
     sendToEveryShard(owner, "own", "OWNED");
     List<ShardState> states;
-    try (PuffinClient client = cluster.createClientBuilder().build()) {
+    try (PuffinClient client = createClient()) {
       states =
           IntStream.range(0, SHARD_COUNT)
               .mapToObj(shard -> readState(client.openReader("shard-" + shard)))

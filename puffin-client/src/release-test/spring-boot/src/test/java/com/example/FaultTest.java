@@ -27,7 +27,10 @@ class FaultTest {
   private static final byte[] PAYLOAD = {1};
 
   private final TestCluster cluster = TestCluster.start();
-  private final PuffinClient client = PuffinClient.createBuilder(cluster.getEndpoints()).build();
+  private final PuffinClient client =
+      PuffinClient.createBuilder(cluster.getEndpoints())
+          .setOperationTimeout(Duration.ofMinutes(1))
+          .build();
   private final LogWriter writer = client.openWriter("payments").join();
 
   @AfterEach
