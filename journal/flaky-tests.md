@@ -58,12 +58,21 @@ All jqwik properties and fault schedules have fixed seeds. `TimeoutLocationExten
 
 ### What still depends on speed
 
-These limits of 10 s remain. An attempt raised the first two to a minute, and an independent reviewer (a model) rejected it: `WriterFaultIT` asserts outcomes that depend on that timeout.
+An attempt raised the timeouts of the scripted writer and the recorders from 10 s to a minute, and an independent reviewer (a model) rejected it: `WriterFaultIT` asserts outcomes that depend on that timeout.
+A later change kept every timeout whose expiry a test needs, and removed its effect on the set-up. These races were found by reading, and not reproduced:
 
-- The default timeout of the scripted writer and of `bin/test-release`.
-- The recorders' operation timeout, whose expiry the history checker must see, and the `--timeout` with which `OperationsIT` provokes an unknown outcome or a TLS failure.
-- The default timeout of the ledger and the quickstart, which run as users run them.
-- The expiring certificates of `MutualTlsTest`. Each test makes its first connections before it issues them, so that only warm handshakes are in those 10 s.
+| Test | Limit on a mere wait | Now |
+|---|---|---|
+| `WriterFaultIT` | The scripted writer's first open, in a cold JVM | It repeats a timed-out open for a minute |
+| `OperationsIT`, unknown outcome | `--timeout 10s` also covered the first record | A timeout there selects a new log, at most six times |
+| `OperationsIT` (TLS), `RollingUpgradeIT`, `DisasterRecoveryIT` | A `--timeout` of 3 to 10 s, within which the command had to learn why it is refused | `CommandRunner.waitForFailure` repeats it until it names the cause. Every run must fail |
+| `MutualTlsTest`, resumed sessions | Three connections had to precede the certificate's expiry | If they did not, the set-up repeats with twice the validity |
+| `LedgerIT`, `TestClusterTest`, the release's `FaultTest` and `log read` | The default timeout of clients that only prepare or check | One or two minutes |
+
+These limits of 10 s remain:
+
+- The scripted writer's timeout after its pause, and the recorders' operation timeout, whose expiry the history checker must see.
+- The default timeout of the ledger, the quickstart, the Spring Boot application and `TestCluster.fenceLog`, which run as users run them.
 
 The loops of `DisasterRecoveryIT`, `OperationsIT` and `SlowLogsIT` repeat a set-up only on evidence that it missed the intended state, and never repeat an assertion.
 

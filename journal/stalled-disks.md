@@ -48,6 +48,14 @@ A second attempt considered three ways to pass both tests, and built none:
 - **An exclusion that c can end with one zone,** while restarts of a and b ask c whether it has. That is a new kind of membership, with its own format, and its own barrier for the death of c.
 - **Excluding only after 10 s where no substitute exists.** Shorter stalls would behave as in 0.3.0, and a restart during them would wait for the disk again. It exchanges which of the two tests fails.
 
+A third attempt found that every fix must weaken R21 or R23. Take the state at the second fault, from which both tests must resume:
+
+1. Zone b is cut off, c1's disk recovers, and a1 and c1 commit a record, as the one test demands.
+2. c1's disk stalls again, b returns, and a1 restarts on a copy of its disk and of ZooKeeper from before step 1. Only zone a is faulty.
+
+To a1 and b1 this is the other test, except for what c1 says. They lose the record unless their join depends on an answer of c1, which cannot store the join's generation. R21 and R23 count only stored
+answers, because a restart would erase any other. The first two designs above are the two ways to count one. The first would not even keep the other fix whole: a join also reads its sources' pages of deleted logs from their disks.
+
 The exclusion is not undone, because the wait that it removed had no time limit: any restart, at any time during a stall, stopped every log.
 
 ## Rejected, and wrong guesses

@@ -41,7 +41,7 @@ A zone that was excluded for a [stalled disk](stalled-disks.md#a-new-waiting-cas
 ## An unreadable tail
 
 [That wait](unreadable-tails.md) is also still open. It is necessary for the log with the unreadable tail, but not for the other logs of its partition. Those keep a quorum of two voters meanwhile. Freeing them needs a voter that abstains from one log,
-with a durable flag that joins, relays and recovery all honor; that was not attempted. `DiskScenarioTest.restartedNodeRejoinsDespiteAnUnreadableUncommittedTail` is expected to fail.
+with a durable flag that joins, relays and recovery all honor. `DiskScenarioTest.restartedNodeRejoinsDespiteAnUnreadableUncommittedTail` is expected to fail.
 
 Without such a flag the whole partition must wait. Node a has the unreadable tail, b has restarted without it, and c never had it. A voter answers for every log of its partition, so b must join with some position for that log:
 
@@ -52,3 +52,11 @@ Without such a flag the whole partition must wait. Node a has the unreadable tai
 | After the tail, under a higher promise, so that it is not acknowledged | b has invented an epoch and fenced the writer, and is itself the voter that abstains, with the promise as the flag |
 
 All running nodes see the same in the first two histories, so no rule can choose between those rows.
+
+The third row was then built, and discarded. If the sources were insufficient without the donor, b stored the donor's position without the records, under a recovery epoch. In the simulator b rejoined, but the wait became permanent:
+
+- Opens of the log timed out, because every quorum now had a voter with that position and none had its record. Health reported only `RECORDS_MISSING`. No join was waiting, so it named no `trust-disks`.
+- After a's disk was replaced, which is the usual remedy, a could not join the partition: its only donor was b, which lacked the tail too.
+
+A position never decreases, so b cannot withdraw it later. A voter that abstains therefore needs a new state in the disk format and the protocol, and an operator's command to end it for the log, which must wait in any case.
+The partition meanwhile commits on two voters, and health names the command that ends the wait.
