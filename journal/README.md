@@ -364,6 +364,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [lag-near-capacity](lag-near-capacity.md) | 2027-01-09 | Other nodes' lag raises the limit, which ends the cascade | Holds |
 | [archive-reads](archive-reads.md) | 2027-01-09 | Archive reads continue with the node that answered | Holds |
 | [decommission-beside-vacancy](decommission-beside-vacancy.md) | 2027-01-09 | A drain ignores vacancies in other partitions | Holds |
+| [drain-without-space](drain-without-space.md) | 2027-01-09 | A drain names the nodes on which no remaining partition fits | Holds |
 | [rebalance-without-space](rebalance-without-space.md) | 2027-01-09 | A rebalance ends and names the nodes without space | Holds |
 | [waiting-cases](waiting-cases.md) | 2027-01-09 | Four windows are shorter; the remaining waits follow from the fault model | Holds |
 | [overloaded-substitutions](overloaded-substitutions.md) | 2027-01-09 | In a small simulation, substitutions under overload do not outlast it | Holds |
