@@ -98,6 +98,32 @@ class HandoverTest {
   }
 
   @Test
+  void blocksOneThreadForTheReleasesOfAnOwnerThatIsPresumedDead() {
+    List<String> names = IntStream.range(0, 60).mapToObj(index -> "ledger/" + index).toList();
+    names.stream().map(client::openWriter).toList().forEach(CompletableFuture::join);
+    var ownerResponse = new CompletableFuture<Boolean>();
+    // The first 16 releases block a thread each, and the later ones must leave one of two.
+    try (ExecutorService boundedExecutor = Executors.newFixedThreadPool(18);
+        PuffinClient successor =
+            PuffinClient.createBuilder(cluster.getEndpoints())
+                .setOperationTimeout(Duration.ofSeconds(30))
+                .setCallbackExecutor(boundedExecutor)
+                .build()) {
+      List<LogStandby> standbys =
+          names.stream().map(name -> successor.openStandby(name, 0, records::addAll)).toList();
+      try {
+        for (CompletableFuture<LogWriter> takeover :
+            successor.handOverLogs(
+                standbys, name -> CompletableFuture.completedFuture(ownerResponse.join()))) {
+          assertThat(takeover).succeedsWithin(Duration.ofMinutes(2));
+        }
+      } finally {
+        ownerResponse.complete(true);
+      }
+    }
+  }
+
+  @Test
   void releasesNoLogWhoseStandbyWasClosedWhileItsTaskWasQueued() throws InterruptedException {
     // The standby is closed before the first task, the second, and so on, until the release is
     // first.

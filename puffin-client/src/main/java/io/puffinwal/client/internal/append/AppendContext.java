@@ -17,4 +17,5 @@ record AppendContext(
     MemoryBudget budget,
     SendBudget sendBudget,
     FlushTrigger trigger,
+    SteadyClock clock,
     Queue<QueueListener> backlogListeners) {}

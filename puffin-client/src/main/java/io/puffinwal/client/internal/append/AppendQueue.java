@@ -47,6 +47,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   /** A log with more bytes in flight uses the bulk connections. */
   private static final int MAX_LIVE_BYTES = 256 << 10;
 
+  /** Nodes report whole seconds, so a smaller difference can be an error of the estimate. */
+  private static final long MAX_CLOCK_ERROR_MILLIS = 1000;
+
   private record CapacityWaiter(int payloadBytes, CompletableFuture<Void> future) {}
 
   private final AppendContext context;
@@ -54,8 +57,10 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   // Set before the queue is shared. A LogClock object would cost each append a cache miss.
   private boolean hasTimestamps;
-  private long clockStartMillis;
   private long clockStartNanos;
+
+  /** The Unix time at which the {@link SteadyClock} showed {@link #clockStartNanos}. */
+  private volatile long clockStartMillis;
 
   private final int maxInFlightCount;
   private final int maxPendingCount;
@@ -110,20 +115,32 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   public synchronized void enableTimestamps(LogClock clock, long minMillis) {
     hasTimestamps = true;
     clockStartMillis = clock.startMillis();
-    clockStartNanos = clock.startNanos();
+    long loopNanos = context.cluster().getLoop().getNanoTime();
+    clockStartNanos = context.clock().convertTime(loopNanos) - (loopNanos - clock.startNanos());
     lastTimestampMillis = minMillis;
     commits.timestampBytes = Long.BYTES;
   }
 
+  /** R28: adopts the time of {@code clock}, a current estimate, if it differs too much. */
+  public void correctClock(LogClock clock) {
+    long timeMillis = computeTimeMillis(clock.startNanos());
+    if (Math.abs(clock.startMillis() - timeMillis) > MAX_CLOCK_ERROR_MILLIS) {
+      clockStartMillis = clock.startMillis() - computeElapsedMillis(clock.startNanos());
+    }
+  }
+
   /** Implements {@link LogWriter#appendRecord} for valid arguments. Thread-safe. */
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
-    long elapsedNanos = context.cluster().getLoop().getNanoTime() - clockStartNanos;
-    return appendRecord(
-        buffer,
-        offset,
-        length,
-        clockStartMillis + elapsedNanos / LogClock.NANOS_PER_MILLI,
-        callback);
+    long timeMillis = computeTimeMillis(context.cluster().getLoop().getNanoTime());
+    return appendRecord(buffer, offset, length, timeMillis, callback);
+  }
+
+  private long computeTimeMillis(long loopNanos) {
+    return clockStartMillis + computeElapsedMillis(loopNanos);
+  }
+
+  private long computeElapsedMillis(long loopNanos) {
+    return (context.clock().convertTime(loopNanos) - clockStartNanos) / LogClock.NANOS_PER_MILLI;
   }
 
   /** R28: the record gets the greater of {@code timeMillis} and its predecessor's. Thread-safe. */

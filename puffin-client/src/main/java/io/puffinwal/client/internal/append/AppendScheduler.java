@@ -54,6 +54,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
             budget,
             new SendBudget(budget),
             trigger,
+            new SteadyClock(cluster.getLoop()),
             new ConcurrentLinkedQueue<>());
     cluster.addWatcher(this);
     failedLinks = new FailedLinkReporter(cluster, streamById.values());
@@ -64,6 +65,10 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   /** Thread-safe. */
   public MemoryBudget getBudget() {
     return context.budget();
+  }
+
+  public SteadyClock getClock() {
+    return context.clock();
   }
 
   /** Returns the queue of a writer whose first append gets {@code startSequence}. */

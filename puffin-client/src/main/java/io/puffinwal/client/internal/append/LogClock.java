@@ -2,7 +2,7 @@ package io.puffinwal.client.internal.append;
 
 /**
  * R28: the time of one epoch. It starts at a value that the nodes have confirmed, and then follows
- * the monotonic clock.
+ * the monotonic clock, until the nodes contradict it.
  *
  * @param startMillis the Unix time at {@code startNanos}, which is positive
  */

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Paces one call of {@code handOverLogs}. Thread-safe. */
 public final class HandoverScheduler {
@@ -18,18 +19,23 @@ public final class HandoverScheduler {
   static final int CONCURRENT_HANDOVER_COUNT = 16;
 
   private final Function<String, ? extends CompletionStage<?>> releaseLog;
-  private final Executor callbackExecutor;
+  private final Supplier<Executor> queueFactory;
+
+  /** Requests the releases after {@link #ownerLoss}, so that they block at most one thread. */
+  private final Executor lateReleaseQueue;
 
   /** Completes when a release has failed or timed out, which starts all remaining turns. */
   private final CompletableFuture<Boolean> ownerLoss = new CompletableFuture<>();
 
   /**
-   * {@code callbackExecutor} calls {@code releaseLog}, and starts the remaining turns after a
-   * release has failed or timed out. If its tasks may block, they must not wait for each other.
+   * The executors of {@code queueFactory} call {@code releaseLog}, and start the remaining turns
+   * after a release has failed or timed out. If tasks may block, each executor must run one at a
+   * time, without waiting for the others.
    */
   public HandoverScheduler(
-      Function<String, ? extends CompletionStage<?>> releaseLog, Executor callbackExecutor) {
-    this.callbackExecutor = callbackExecutor;
+      Function<String, ? extends CompletionStage<?>> releaseLog, Supplier<Executor> queueFactory) {
+    this.queueFactory = queueFactory;
+    lateReleaseQueue = queueFactory.get();
     this.releaseLog = requireNonNull(releaseLog);
   }
 
@@ -67,7 +73,8 @@ public final class HandoverScheduler {
 
   /**
    * One task starts the takeover, whose timeout then covers a blocking release but not the wait for
-   * the executor, and then requests the release.
+   * the executor, and then requests the release. Once the owner is presumed dead, the takeover
+   * starts at once, and a release that times out in its queue is never requested.
    */
   private CompletableFuture<LogWriter> releaseAndTakeOver(LogStandby standby) {
     var releaseRequest = new CompletableFuture<String>();
@@ -79,18 +86,23 @@ public final class HandoverScheduler {
         release.thenAccept(
             isReleased -> {
               if (!isReleased) {
-                callbackExecutor.execute(() -> ownerLoss.complete(true));
+                queueFactory.get().execute(() -> ownerLoss.complete(true));
               }
             });
     var taskStart = new CompletableFuture<PendingRelease>();
     CompletableFuture<LogWriter> takeover = taskStart.thenCompose(standby::takeOverLog);
-    callbackExecutor.execute(
+    Executor queue = queueFactory.get();
+    if (ownerLoss.isDone()) {
+      taskStart.complete(release);
+      queue = lateReleaseQueue;
+    }
+    queue.execute(
         () -> {
           taskStart.complete(release);
           if (takeover.isCompletedExceptionally() || release.isAborted()) {
             // No open fences now, and the owner must not be presumed dead.
             release.complete(true);
-          } else {
+          } else if (!release.isDone()) {
             releaseRequest.complete(standby.getName());
           }
         });

@@ -86,6 +86,7 @@ public final class WriteService implements Watcher {
             new ReferenceClock(cluster.getLoop()));
     cluster.setSlowLogsHandler(new SlowLogReporter(cluster.getLoop(), logs)::handleRequest);
     cluster.addWatcher(memoryWaiters);
+    cluster.addWatcher(new ClockCorrector(context, logs));
     cluster.addWatcher(this);
   }
 

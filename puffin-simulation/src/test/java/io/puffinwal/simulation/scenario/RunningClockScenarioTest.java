@@ -1,0 +1,106 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** R28: a writer's clock becomes wrong after its open. */
+class RunningClockScenarioTest extends DirectClientScenario {
+  private SimulatedProcess process;
+  private PuffinClient client;
+  private LogWriter writer;
+
+  @RepeatedTest(2)
+  void writerCorrectsAMonotonicClockThatStopped() {
+    startWriter();
+    suspendProcess(Duration.ofSeconds(30));
+    runMillis(2_000);
+
+    assertAppendHasCurrentTime();
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "Until nodes answer, a stopped monotonic clock resembles a step of the wall clock",
+      withExceptions = AssertionError.class)
+  void firstAppendAfterASuspensionHasTheCurrentTime() {
+    startWriter();
+    suspendProcess(Duration.ofSeconds(30));
+
+    assertAppendHasCurrentTime();
+  }
+
+  @RepeatedTest(2)
+  void jumpOfTheMonotonicClockShiftsNoTimestamp() {
+    startWriter();
+    stepMonotonicClock(Duration.ofDays(1));
+
+    assertAppendHasCurrentTime();
+    runMillis(2_000);
+    assertAppendHasCurrentTime();
+  }
+
+  @RepeatedTest(2)
+  void stepOfTheWallClockShiftsNoTimestamp() {
+    startWriter();
+    for (int hours : new int[] {1, -2}) {
+      runMillis(5_000);
+      process.shiftWallClock(Duration.ofHours(hours));
+
+      assertAppendHasCurrentTime();
+      runMillis(2_000);
+      assertAppendHasCurrentTime();
+    }
+  }
+
+  @RepeatedTest(1)
+  void writerCorrectsTheDriftOfItsClocks() {
+    startWriter();
+    for (int count = 0; count < 30; count++) {
+      process.stepClock(Duration.ofMillis(-100).toNanos());
+      runMillis(10_000);
+    }
+
+    assertThat(measureErrorMillis()).isBetween(-2_000L, 0L);
+  }
+
+  private void startWriter() {
+    startCluster(1);
+    scheduler.skipWallClockTime(Duration.ofDays(2));
+    process = startClient().getProcess();
+    client = connectClient(process);
+    writer = waitForResult(client.openWriter("log"));
+    assertAppendHasCurrentTime();
+  }
+
+  private void suspendProcess(Duration duration) {
+    process.pause();
+    runMillis(duration.toMillis());
+    stepMonotonicClock(duration.negated());
+    process.resume();
+  }
+
+  private void stepMonotonicClock(Duration step) {
+    process.stepClock(step.toNanos());
+    process.shiftWallClock(step.negated());
+  }
+
+  private void assertAppendHasCurrentTime() {
+    assertThat(measureErrorMillis()).isBetween(-1_100L, 1_100L);
+  }
+
+  private long measureErrorMillis() {
+    long nowMillis = scheduler.getWallClockNanos() / 1_000_000;
+    long sequence = waitForResult(writer.appendRecord(new byte[1]));
+    var records = waitForResult(client.openReader("log").readRecords(sequence, sequence + 1, 1000));
+    return records.getFirst().timestampMillis() - nowMillis;
+  }
+}
