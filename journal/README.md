@@ -316,6 +316,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [uncommitted-first-sequence](uncommitted-first-sequence.md) | 2027-01-09 | A consumer skips to an import's first sequence only once it is committed | Holds |
 | [uncommitted-entries-in-listings](uncommitted-entries-in-listings.md) | 2027-01-09 | A listing uses only committed entries | Holds |
 | [slow-open-clock](slow-open-clock.md) | 2027-01-09 | A slow open does not shift an epoch's time | Holds |
+| [running-clocks](running-clocks.md) | 2027-01-09 | Open writers compare their clocks with the nodes | Holds |
 | [two-wrong-clocks](two-wrong-clocks.md) | 2027-01-09 | An epoch takes the time of a majority of nodes | Holds |
 | [uncommitted-timestamps](uncommitted-timestamps.md) | 2027-01-09 | Discarded records do not raise later timestamps | Holds |
 | [fenced-writer-replay](fenced-writer-replay.md) | 2027-01-09 | A fenced writer replays no truncated records | Holds |
