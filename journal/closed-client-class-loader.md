@@ -16,3 +16,6 @@ Known from [leftover-state](leftover-state.md). Each redeployment in an applicat
 
 **With the shaded jar and TLS,** the loader is collected on JDK 25. JDK 17 keeps the latest one only: of five redeployments, the first four were collected.
 A heap dump shows the root, a cache of one entry in the JDK's `ObjectMethods`, which names the last record class whose `equals` was linked.
+
+**A TLS client that had never connected** still kept its loader, as another independent tester (a model) found. Only finalizers released the native contexts, and they needed a class that the closed loader could no longer load.
+`NettyRuntime.close` now releases them. The test is `MutualTlsTest.closeReleasesTheNativeContexts`.

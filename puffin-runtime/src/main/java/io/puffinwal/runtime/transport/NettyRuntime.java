@@ -290,6 +290,9 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    if (tls != null) {
+      tls.releaseContexts();
+    }
   }
 
   /** Continues an established {@code channel} of another runtime, after {@code partialFrame}. */

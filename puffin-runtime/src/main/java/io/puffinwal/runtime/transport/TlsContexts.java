@@ -5,12 +5,14 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.ReferenceCountUtil;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -23,6 +25,7 @@ public final class TlsContexts {
   private record Snapshot(SslContext client, SslContext server) {}
 
   private final TlsFiles files;
+  private final AtomicBoolean isReleased = new AtomicBoolean();
 
   @SuppressWarnings("NullAway.Init") // addValidator applies the current material.
   private volatile Snapshot snapshot;
@@ -73,6 +76,17 @@ public final class TlsContexts {
   /** Returns a context that verifies the server's certificate and host name. */
   SslContext getClientContext() {
     return snapshot.client;
+  }
+
+  /**
+   * Frees the native contexts once their connections have closed. Their finalizers cannot do that
+   * after the application's class loader has closed, which they would then keep alive.
+   */
+  void releaseContexts() {
+    if (!isReleased.getAndSet(true)) {
+      ReferenceCountUtil.release(snapshot.client);
+      ReferenceCountUtil.release(snapshot.server);
+    }
   }
 
   private static Snapshot createSnapshot(TlsMaterial material) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -243,6 +244,16 @@ class MutualTlsTest {
     authority.issueNodeCertificate("a1", List.of("moved.example.com"));
     waitUntil(() -> contexts.getFiles().getReloadError() == null);
     assertThat(sendRequest(clientTls, address)).contains("No subject alternative names matching");
+  }
+
+  @Test
+  void closeReleasesTheNativeContexts() {
+    NettyRuntime runtime = NettyRuntime.start("unconnected", clientTls, Throwable::printStackTrace);
+    runtime.close();
+
+    // The JDK's implementation has no reference count, which is reported as -1.
+    assertThat(ReferenceCountUtil.refCnt(runtime.getTlsContexts().getServerContext()))
+        .isNotPositive();
   }
 
   @Test
