@@ -17,7 +17,13 @@ A merely late ping does not count, because that is routine under load.
 **Cost.** No message unless a connection has failed, and nothing on the append path. A client detects a silent link within about 1 s while it appends, and within about 10 s while it is idle.
 Any principal with `write` can make health fail for as long as it is connected.
 
-**Open.** A client of 0.3.0 declares nothing, and nodes and the `puffin` command of 0.3.0 ignore declarations. Only missed records then reveal the link. `healthFailsForAWriterThatDeclaresNothing` is expected to fail.
+**Clients of 0.3.0** declare nothing, so nodes compare their connections instead. Such a client reconnects to a failed node by itself, pings every 5 s, and sends its slot bindings and lease renewals to all voters.
+Each node lists in `NodeCheck` the hosts of those clients that it has heard within 7.5 s, with the ids of their streams and lease sets. Health fails if one node has received such an id within 45 s,
+and a voter of that partition has neither that host nor that id. The host alone would fail for ever behind an address translation, and the id alone for 30 s after every restart.
+A node that is near its connection limit, or has over 16,384 entries, is not judged, and neither is a node of 0.3.0. The `puffin` command of 0.3.0 ignores all of this.
+
+That costs such a connection one read of the clock per message, and other connections two null checks. Health can wait up to 45 s for an idle writer of 0.3.0 to contact a new voter.
+A writer of 0.3.0 that has not appended yet shows only from its first lease renewal, within 30 s; until then no node can tell it from one that has been closed. Tests: `LegacyWriterLinksTest`, and the `DeclaresNothing` cases.
 
 **Idle writers.** An independent tester (a model), final part, found that an idle writer reported nothing after it had lost all connections: its suspension (R29) leaves the stream, and only streams were reported.
 A suspended writer now registers its segment's partition, and its metadata log's, which its recovery needs too. An idle writer also missed a new voter until its next lease renewal, because an unused channel never fails.

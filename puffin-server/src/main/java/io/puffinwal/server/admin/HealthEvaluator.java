@@ -49,7 +49,10 @@ public final class HealthEvaluator {
     checkVacancies();
     checkMetadata();
     nodes.forEach(this::checkNode);
-    nodes.forEach(this::checkWriterLinks);
+    List<NodeCheck.FailedLink> failedLinks = new ArrayList<>();
+    poll.checks().values().forEach(check -> failedLinks.addAll(check.failedLinks()));
+    failedLinks.addAll(LegacyWriterLinks.listLinks(poll));
+    nodes.forEach(status -> checkWriterLinks(status, failedLinks));
     checkReplication(nodes);
     causes.addAll(FailureDomainCheck.checkControlPlane(poll));
     warnings.addAll(FailureDomainCheck.findSharedMachines(poll));
@@ -203,12 +206,11 @@ public final class HealthEvaluator {
     }
   }
 
-  private void checkWriterLinks(NodeStatus status) {
+  private void checkWriterLinks(NodeStatus status, List<NodeCheck.FailedLink> failedLinks) {
     if (status.report() == null || status.voterCount() == 0) {
       return;
     }
-    poll.checks().values().stream()
-        .flatMap(check -> check.failedLinks().stream())
+    failedLinks.stream()
         .filter(link -> link.nodeId().equals(status.node().id()))
         .findFirst()
         .ifPresent(

@@ -293,7 +293,8 @@ public final class StorageNode {
             environment.network().getMachineId(),
             () -> securityFindings.get().withAccessDigest(accessPolicy.getDigest()),
             sessions::listClients,
-            loads::listFailedLinks));
+            loads::listFailedLinks,
+            sessions::listLegacyClients));
     isActiveController =
         ControlPlane.start(
             loop,

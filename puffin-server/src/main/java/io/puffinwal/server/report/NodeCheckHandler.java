@@ -2,6 +2,7 @@ package io.puffinwal.server.report;
 
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.ClientGroup;
+import io.puffinwal.protocol.message.LegacyClient;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.SecurityFindings;
@@ -15,6 +16,7 @@ import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LogStore;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a health check after a poll of ZooKeeper's servers and a durable write, because a server
@@ -28,7 +30,8 @@ public record NodeCheckHandler(
     String machineId,
     Supplier<SecurityFindings> securityFindings,
     Supplier<List<ClientGroup>> clients,
-    Supplier<List<NodeCheck.FailedLink>> failedLinks)
+    Supplier<List<NodeCheck.FailedLink>> failedLinks,
+    Supplier<@Nullable List<LegacyClient>> legacyClients)
     implements RequestHandler {
   @Override
   public void handleRequest(Session session, long requestId, Message request) {
@@ -38,25 +41,28 @@ public record NodeCheckHandler(
 
   private void verifyDiskAndRespond(
       Session session, long requestId, List<String> unavailableServers) {
-    Runnable sendResponse =
-        () ->
-            session.respond(
-                requestId,
-                new NodeCheck(
-                    machineId,
-                    metadataStore.isConnected(),
-                    unavailableServers,
-                    securityFindings.get(),
-                    store.isVerifyingFiles(),
-                    listUnreadablePartitions(),
-                    keptCopies.listPaths(),
-                    clients.get(),
-                    failedLinks.get()));
+    Runnable sendResponse = () -> session.respond(requestId, createCheck(unavailableServers));
     if (store.isVerifyingFiles()) {
       sendResponse.run();
     } else {
       store.verifyDisk(sendResponse);
     }
+  }
+
+  private NodeCheck createCheck(List<String> unavailableServers) {
+    List<LegacyClient> allLegacyClients = legacyClients.get();
+    return new NodeCheck(
+        machineId,
+        metadataStore.isConnected(),
+        unavailableServers,
+        securityFindings.get(),
+        store.isVerifyingFiles(),
+        listUnreadablePartitions(),
+        keptCopies.listPaths(),
+        clients.get(),
+        failedLinks.get(),
+        allLegacyClients != null,
+        allLegacyClients == null ? List.of() : allLegacyClients);
   }
 
   private List<Integer> listUnreadablePartitions() {

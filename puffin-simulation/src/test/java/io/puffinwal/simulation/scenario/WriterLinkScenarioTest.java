@@ -4,16 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.Installations;
+import io.puffinwal.simulation.cluster.NodeOverrides;
+import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Health fails for as long as a writer cannot reach a voter. */
 @Tag("slow")
@@ -53,18 +54,42 @@ class WriterLinkScenarioTest extends Scenario {
     assertThat(findHealthProblem()).isNull();
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "A client of 0.3.0 declares no unreachable nodes, so only missed records reveal it",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(2)
   void healthFailsForAWriterThatDeclaresNothing() {
-    SimulatedWriter writer = startWriter(PlacementPolicy.AFFINITY);
-    dropMessages(matchType(MessageType.DECLARE_LOAD));
-    disconnect(writer.getClient(), ZONE_C);
-    expectsProgress = false;
+    SimulatedWriter writer = startLegacyWriter();
+    Runnable reconnect = disconnect(writer.getClient(), ZONE_C);
 
     verifyUnhealthyBetweenAppends(writer);
+
+    reconnect.run();
+    runMillis(10_000);
+    assertThat(findHealthProblem()).isNull();
+  }
+
+  @RepeatedTest(2)
+  void healthFailsForAnIdleWriterThatDeclaresNothingUntilItCloses() {
+    SimulatedWriter writer = startLegacyWriter();
+    runMillis(50_000);
+    assertThat(findHealthProblem()).isNull();
+
+    disconnect(writer.getClient(), ZONE_C);
+    runMillis(10_000);
+    assertThat(findHealthProblem()).contains("WRITER_DISCONNECTED", getVoter(ZONE_C).getId());
+
+    writer.close();
+    runMillis(50_000);
+    assertThat(findHealthProblem()).isNull();
+  }
+
+  @RepeatedTest(2)
+  void healthPassesAfterARestartBesideAnIdleWriterThatDeclaresNothing() {
+    startLegacyWriter();
+
+    getVoter(ZONE_C).crash();
+    getVoter(ZONE_C).start();
+    runMillis(10_000);
+
+    assertThat(findHealthProblem()).isNull();
   }
 
   @RepeatedTest(2)
@@ -121,6 +146,25 @@ class WriterLinkScenarioTest extends Scenario {
 
   private SimulatedWriter startWriter(PlacementPolicy policy) {
     startCluster(1);
+    return startWriterInRunningCluster(policy);
+  }
+
+  /** Like a writer of 0.3.0, it supports no later feature level and declares no failed link. */
+  private SimulatedWriter startLegacyWriter() {
+    cluster =
+        new SimulatedCluster(
+            scheduler,
+            createSettings(1),
+            NodeOverrides.NONE,
+            new Installations(new RandomSource(0), 1, Duration.ZERO));
+    network = cluster.getNetwork();
+    log = cluster.getOracle().getLog("ledger");
+    waitUntil(cluster::hasAllVoters);
+    dropMessages(matchType(MessageType.DECLARE_LOAD));
+    return startWriterInRunningCluster(PlacementPolicy.AFFINITY);
+  }
+
+  private SimulatedWriter startWriterInRunningCluster(PlacementPolicy policy) {
     runMillis(4000);
     SimulatedClient client =
         cluster.startClient(ZONE_A, builder -> builder.setPlacementPolicy(policy));
