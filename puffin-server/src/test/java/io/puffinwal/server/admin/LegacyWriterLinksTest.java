@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.LegacyClient;
 import io.puffinwal.protocol.message.LegacyClient.WriterId;
 import io.puffinwal.protocol.message.NodeCheck;
@@ -51,8 +52,13 @@ final class LegacyWriterLinksTest {
   private static List<FailedLink> listLinks(LegacyClient writer, NodeCheck checkOfC) {
     List<NodeRegistration> nodes =
         Stream.of("a", "b", "c").map(id -> new NodeRegistration(id, id, id + ":1")).toList();
-    ClusterState state = InitialClusterState.create(new UUID(1, 1), nodes, 1);
-    assertThat(state.getMembership(0).members()).allMatch(Member::isVoter);
+    List<Member> voters =
+        nodes.stream()
+            .map(node -> new Member(node.id(), 1, Member.State.VOTER, node.id()))
+            .toList();
+    ClusterState state =
+        InitialClusterState.create(new UUID(1, 1), nodes, 1)
+            .withPartitions(List.of(new Membership(1, voters, List.of())));
     NodeCheck check = createCheck(true, writer);
     Map<String, NodeCheck> checks = Map.of("a", check, "b", check, "c", checkOfC);
     return LegacyWriterLinks.listLinks(
