@@ -42,6 +42,9 @@ At 9/8, a writer whose open segment the nodes never created cannot recover from 
 In `WriterRecoveryScenarioTest`: `writersWithinTheReplicaLimitContinue`, `logsThatAreTruncatedBetweenLossesAlwaysContinue` and `truncationFreesReplicasIfTheNodesRefuseTheOpenSegment` fail without the fixes.
 `repeatedLossesKeepTheHeapBoundAndTruncationsEndTheWait` guards the bound. `writersThatNeverTruncateContinueAfterRepeatedLosses` is expected to fail.
 
+The second fix failed up to 1% of the simulator's seeds. The oracle accepts a truncation that an entry has committed, but it learned of that commit only from a delivered message, and the owner's trim can overtake the commit notice.
+It now counts an entry once a majority has durably acknowledged that very position, as it does for a segment.
+
 ## Cost
 
 Recovered segments take heap that the partitions of a failed node could have used, so such joins can wait sooner. The metric of the limit omits them while they fit. A node keeps one reference per recovered segment. Nothing per append.

@@ -40,7 +40,7 @@ public final class LogHistory {
   private final NavigableMap<Long, Long> requestedStartByEpoch = new TreeMap<>();
   private long committedStart;
 
-  /** The greatest truncation point that a majority has acknowledged in a segment. */
+  /** The greatest truncation point that a majority has acknowledged in a segment or an entry. */
   long acknowledgedStart;
 
   private long provenEpoch;

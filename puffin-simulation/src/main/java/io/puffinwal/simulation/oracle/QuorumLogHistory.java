@@ -91,8 +91,7 @@ final class QuorumLogHistory {
     maxPositionByNodeId.merge(nodeId, state.position(), Position::max);
     if (!state.isDeleted() && state.promisedEpoch() == state.position().epoch()) {
       if (id.isMetadataLog() && state.position().end() >= state.trimIndex()) {
-        acknowledgingZonesByPosition.merge(
-            state.position(), 1 << zoneIndex, (left, right) -> left | right);
+        addAcknowledgedEntry(zoneIndex, state.position());
       }
       addAcknowledgedTruncation(zoneIndex, state.position());
       long[] limits =
@@ -100,6 +99,25 @@ final class QuorumLogHistory {
               state.promisedEpoch(), epoch -> new long[oracle.zoneCount]);
       limits[zoneIndex] = Math.max(limits[zoneIndex], state.position().end() + 1);
     }
+  }
+
+  /** An owner may act on a committed entry before any message shows its commit position. */
+  private void addAcknowledgedEntry(int zoneIndex, Position position) {
+    int zones =
+        acknowledgingZonesByPosition.merge(position, 1 << zoneIndex, (left, right) -> left | right);
+    MetadataEntry entry =
+        Integer.bitCount(zones) >= oracle.quorumSize ? findDecodedEntry(position) : null;
+    if (entry != null) {
+      getLog().acknowledgedStart = Math.max(getLog().acknowledgedStart, entry.truncationPoint());
+    }
+  }
+
+  private @Nullable MetadataEntry findDecodedEntry(Position position) {
+    byte[] entry = entryByPosition.get(position);
+    return entry == null || entry.length == 0 || id.name().isRegister()
+        ? null
+        : MetadataEntryCodec.decode(
+            Arrays.copyOfRange(entry, RecordBatch.RECORD_HEADER_BYTES, entry.length));
   }
 
   private void addAcknowledgedTruncation(int zoneIndex, Position position) {
@@ -138,10 +156,8 @@ final class QuorumLogHistory {
     if (position.truncationIndex() != Position.NO_TRUNCATION && !mayDiverge) {
       checkCommittedTruncation(position.truncationIndex(), source);
     }
-    byte[] entry = entryByPosition.get(position);
-    if (entry != null && entry.length > 0 && !id.name().isRegister()) {
-      byte[] payload = Arrays.copyOfRange(entry, RecordBatch.RECORD_HEADER_BYTES, entry.length);
-      MetadataEntry decoded = MetadataEntryCodec.decode(payload);
+    MetadataEntry decoded = findDecodedEntry(position);
+    if (decoded != null) {
       getLog().addCommittedStart(decoded.truncationPoint());
       oracle.require(
           !decoded.opening().isKnown()
