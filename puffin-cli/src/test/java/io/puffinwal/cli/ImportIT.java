@@ -119,9 +119,6 @@ class ImportIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first import has used epoch 7, so the second needs epoch 8 for its records",
-      withExceptions = AssertionError.class)
   void secondImportAcceptsTheNextFencingToken(@TempDir Path directory) throws Exception {
     List<String> lines = List.of(formatRecord(0, 7, 0), formatRecord(1, 7, 0));
     Path file = directory.resolve("records.jsonl");
@@ -141,8 +138,54 @@ class ImportIT {
 
   @Test
   @ExpectedToFail(
-      value = "The import opens no log that already has all records and the file's last epoch",
+      value = "The first import has used epoch 1, so the second needs epoch 2 for its records",
       withExceptions = AssertionError.class)
+  void secondImportAcceptsTheTokenAfterTheLogsOwnEpoch(@TempDir Path directory) throws Exception {
+    List<String> lines = List.of(formatRecord(0, 1, 0), formatRecord(1, 1, 0));
+    Path file = directory.resolve("records.jsonl");
+    var runner = new CommandRunner(directory);
+    runner.startCluster("");
+    try {
+      for (int lineCount : new int[] {1, 2}) {
+        Files.write(file, lines.subList(0, lineCount));
+        runner.runSuccessfully("log import " + file);
+      }
+
+      runner.runCommand("log append payments --epoch 2", "b\n").assertExitCode(0);
+    } finally {
+      runner.stopCluster();
+    }
+  }
+
+  @Test
+  void repeatedImportConsumesNoTokenAndAnExportKeepsTheSourceEpoch(@TempDir Path directory)
+      throws Exception {
+    Path file =
+        Files.write(
+            directory.resolve("records.jsonl"),
+            List.of(
+                "{\"log\":\"deleted\",\"sequence\":3,\"epoch\":8,\"deleted\":true,\"payloadBase64\":null}",
+                "{\"log\":\"empty\",\"sequence\":3,\"epoch\":9,\"payloadBase64\":null}",
+                formatRecord(0, 1, 0)));
+    var runner = new CommandRunner(directory);
+    List<String> dataDirectories = runner.startCluster("").findValuesAsText("dataDirectory");
+    try {
+      runner.runSuccessfully("log import " + file);
+      runner.runSuccessfully("log import " + file);
+
+      runner.runCommand("log append payments --epoch 2", "b\n").assertExitCode(0);
+    } finally {
+      runner.stopCluster();
+    }
+    String export =
+        runner
+            .runSuccessfully(
+                "node export --directory " + String.join(" --directory ", dataDirectories))
+            .stdout();
+    assertThat(findValues("\"epoch\":(\\d+)", export)).containsExactly("8", "9", "1", "2");
+  }
+
+  @Test
   void expiresTheSourceEpochsOfACompleteLog(@TempDir Path directory) throws Exception {
     var runner = new CommandRunner(directory);
     runner.startCluster("");
@@ -166,9 +209,6 @@ class ImportIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The import passes the file's last epoch as a fencing token, which is at most 2^62",
-      withExceptions = AssertionError.class)
   void importsARecordAboveTheGreatestFencingToken(@TempDir Path directory) throws Exception {
     Path file =
         Files.writeString(directory.resolve("records.jsonl"), formatRecord(0, (1L << 62) + 1, 0));
@@ -176,6 +216,15 @@ class ImportIT {
     runner.startCluster("");
     try {
       runner.runSuccessfully("log import " + file);
+      runner.runSuccessfully("log import " + file);
+
+      runner.runCommand("log append payments --epoch " + (1L << 62), "b\n").assertExitCode(1);
+      assertThat(runner.runCommand("log append payments", "b\n").stdout()).isEqualTo("1\n");
+      assertThat(
+              runner
+                  .runCommand("log resolve payments --sequence 1 --epoch " + ((1L << 62) + 2))
+                  .stderr())
+          .contains("expired");
     } finally {
       runner.stopCluster();
     }

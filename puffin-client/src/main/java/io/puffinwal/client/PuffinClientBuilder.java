@@ -34,7 +34,7 @@ public final class PuffinClientBuilder {
   private Duration outcomeRetention = Duration.ofDays(1);
   private int maxEntryItemCount = 512;
   private Map<String, Long> firstSequences = Map.of();
-  private boolean restoresExistingLogs;
+  private Map<String, Long> lastSourceEpochs = Map.of();
   private int maxInFlightAppendsPerLog = 64;
   private int maxPendingAppendsPerLog = 4096;
   private long maxPendingBytes = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
@@ -111,8 +111,8 @@ public final class PuffinClientBuilder {
    *
    * <p>The open that creates a log starts its restore. {@code resolveAppend} then fails with {@link
    * OutcomeExpiredException} for the source's epochs and for this client's, so append new records
-   * with another client. If the application has its own fencing tokens, end the restore with an
-   * open at the source's last epoch.
+   * with another client. If the application has its own fencing tokens, also call {@link
+   * #setLastSourceEpochs}.
    */
   public PuffinClientBuilder setFirstSequences(Map<String, Long> sequencesByName) {
     sequencesByName.forEach(
@@ -124,6 +124,20 @@ public final class PuffinClientBuilder {
           }
         });
     firstSequences = Map.copyOf(sequencesByName);
+    return this;
+  }
+
+  /**
+   * Sets, by log name, the source's last known epoch of logs in {@link #setFirstSequences}. After
+   * this client's open, such a log refuses other clients' fencing tokens up to that epoch. Default:
+   * none.
+   *
+   * <p>That open also starts the restore of a log that exists, or was deleted at its first
+   * sequence. All its outcomes then expire, so first verify that it is a prefix of the source.
+   */
+  public PuffinClientBuilder setLastSourceEpochs(Map<String, Long> epochsByName) {
+    epochsByName.forEach((name, epoch) -> checkMinimum("The last epoch of " + name, epoch, 0));
+    lastSourceEpochs = Map.copyOf(epochsByName);
     return this;
   }
 
@@ -263,15 +277,6 @@ public final class PuffinClientBuilder {
     return this;
   }
 
-  /**
-   * For {@code log import}: if true, an open also starts the restore of a log in {@link
-   * #setFirstSequences} that exists, or was deleted at its first sequence. Default: false.
-   */
-  public PuffinClientBuilder setRestoresExistingLogs(boolean isEnabled) {
-    restoresExistingLogs = isEnabled;
-    return this;
-  }
-
   private PuffinClient applyCallbackExecutor(PuffinClient client) {
     return callbackExecutor == null
         ? client
@@ -287,7 +292,7 @@ public final class PuffinClientBuilder {
         outcomeRetention,
         maxEntryItemCount,
         firstSequences,
-        restoresExistingLogs,
+        lastSourceEpochs,
         maxInFlightAppendsPerLog,
         maxPendingAppendsPerLog,
         maxPendingBytes,

@@ -1,7 +1,6 @@
 package io.puffinwal.cli.log;
 
 import io.puffinwal.cli.log.ExportFile.Range;
-import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogReader;
@@ -13,13 +12,13 @@ import io.puffinwal.client.RecordIterator;
 import io.puffinwal.console.ClientOptions;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
+import io.puffinwal.protocol.metadatalog.Reservation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -54,11 +53,13 @@ final class ImportCommand implements Callable<Integer> {
     Map<String, Range> ranges = ExportFile.readRanges(path);
     Map<String, Long> firstSequences = new HashMap<>();
     ranges.forEach((name, range) -> firstSequences.put(name, range.start()));
+    Map<String, Long> lastEpochs = new HashMap<>();
+    ranges.forEach((name, range) -> lastEpochs.put(name, range.lastEpoch()));
     try (PuffinClient client =
             clientOptions
                 .createClientBuilder()
                 .setFirstSequences(firstSequences)
-                .setRestoresExistingLogs(true)
+                .setLastSourceEpochs(lastEpochs)
                 .build();
         ExportFile file = new ExportFile(path)) {
       for (Map.Entry<String, Range> log : ranges.entrySet()) {
@@ -81,33 +82,27 @@ final class ImportCommand implements Callable<Integer> {
       importDeletion(client, name, range, existingEnd != null);
       return;
     }
+    // A finished log is not opened again, because an open can consume the next fencing token.
     if (existingEnd == null
         || existingEnd < range.end()
-        || (existingEnd == range.start() && !hasExpiredOutcomes(client, name, range))) {
+        || !isReserved(client, name, range, getCurrentEpoch(client, name))) {
       importRecords(client, name, range, file, existingEnd);
     }
-    // The records use low epochs, so that a resumed import consumes none of the next fencing
-    // tokens.
-    openAtLastEpoch(client, name, range).ifPresent(LogWriter::close);
   }
 
-  /** Fences the source's epochs. Returns no writer if the log has already reached the last one. */
-  private static Optional<LogWriter> openAtLastEpoch(
-      PuffinClient client, String name, Range range) {
-    try {
-      return Optional.of(client.openWriter(name, Math.max(1, range.lastEpoch())).join());
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof FencedException) {
-        return Optional.empty();
-      }
-      throw e;
-    }
+  private static long getCurrentEpoch(PuffinClient client, String name) {
+    return client.describeLog(name).join().segments().getLast().epoch();
   }
 
-  /** Returns true if the source's last epoch resolves as expired, as it does after an import. */
-  private static boolean hasExpiredOutcomes(PuffinClient client, String name, Range range) {
+  /**
+   * Returns true if the log has a reservation for the last epoch of {@code range} or a later one.
+   * Only a reservation expires the log's {@code currentEpoch}.
+   */
+  private static boolean isReserved(
+      PuffinClient client, String name, Range range, long currentEpoch) {
+    long epoch = Math.max(currentEpoch, Reservation.encodeSourceEpoch(range.lastEpoch()) - 1);
     return client
-        .resolveAppend(name, Math.max(1, range.lastEpoch()), range.end())
+        .resolveAppend(name, epoch, range.end())
         .handle(
             (_, failure) ->
                 (failure instanceof CompletionException ? failure.getCause() : failure)
@@ -146,11 +141,10 @@ final class ImportCommand implements Callable<Integer> {
   private static void importDeletion(
       PuffinClient client, String name, Range range, boolean exists) {
     long endSequence = range.end();
-    Optional<LogWriter> lastEpochWriter = openAtLastEpoch(client, name, range);
-    if (lastEpochWriter.isEmpty() && !exists && hasExpiredOutcomes(client, name, range)) {
+    if (!exists && isReserved(client, name, range, range.lastEpoch())) {
       return;
     }
-    try (LogWriter writer = lastEpochWriter.orElseGet(() -> client.openWriter(name).join())) {
+    try (LogWriter writer = client.openWriter(name).join()) {
       long settledEnd = writer.getSettledEndSequence();
       // The open may have settled records that were pending during the verification.
       if (settledEnd == endSequence || isEmpty(client, writer)) {

@@ -12,6 +12,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.protocol.metadatalog.Reservation;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.storage.StoredLog;
@@ -63,7 +64,7 @@ final class RecordExporter {
   /** The end sequence and the last epoch of a deleted log. */
   private record Deletion(long endSequence, long epoch) {
     Deletion(MetadataEntry entry) {
-      this(entry.truncationPoint(), entry.epoch());
+      this(entry.truncationPoint(), Reservation.getLastEpoch(entry));
     }
 
     Deletion selectLater(Deletion other) {
@@ -278,7 +279,7 @@ final class RecordExporter {
           new ExportedRecord(
               name.toString(),
               endSequence,
-              segment.epoch(),
+              Reservation.getLastEpoch(entry),
               segment.ordinal(),
               endSequence - segment.startSequence(),
               /* committed= */ true,

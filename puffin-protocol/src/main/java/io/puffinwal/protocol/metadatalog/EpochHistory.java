@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * R13: the sequences that past epochs committed. An epoch without records is not listed. Immutable.
  *
  * @param oldestResolvableEpoch the ranges of earlier epochs are forgotten. It exceeds the entry's
- *     epoch only from a restore until the first ordinary open
+ *     epoch only from a restore until the first ordinary open, and is then a {@link Reservation}
  * @param archives hold the ranges and the segments of the older epochs, in ascending order
  * @param ranges ascending; those of the epochs that no archive contains
  */

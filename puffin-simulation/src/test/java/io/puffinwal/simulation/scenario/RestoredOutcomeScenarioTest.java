@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
@@ -45,6 +46,41 @@ class RestoredOutcomeScenarioTest extends DirectClientScenario {
     assertResolvesAppends(client, waitForResult(client.openWriter("log", 1L << 61)));
 
     assertExpired(client, 1, (1L << 61) - 1);
+  }
+
+  /** Two logs stand for a restored cluster and a copy of its directories. */
+  @RepeatedTest(2)
+  void openSkipsTheEpochsThatACopyHasGrantedSinceTheRestore() {
+    startCluster(1);
+    SimulatedProcess process = startClient().getProcess();
+    PuffinClient importer =
+        connectClient(
+            process,
+            network.createEndpoint(process),
+            builder -> builder.setFirstSequences(Map.of("log", 5L, "copy", 5L)));
+    waitForResult(importer.openWriter("log"));
+    waitForResult(importer.openWriter("copy"));
+    PuffinClient client = connectClient();
+    long firstEpoch = waitForResult(client.openWriter("copy")).getEpoch();
+    long lastEpoch = waitForResult(client.openWriter("copy")).getEpoch();
+    runMillis(10_000);
+
+    assertResolvesAppends(client, waitForResult(client.openWriter("log")));
+
+    assertExpired(client, firstEpoch, lastEpoch);
+  }
+
+  /** A writer of 0.3.0 that forgets a range makes every later epoch resolvable. */
+  @RepeatedTest(2)
+  void firstOrdinaryOpenRemovesTheRangesOfExpiredEpochs() {
+    PuffinClient client = restoreLog();
+
+    LogWriter writer = waitForResult(client.openWriter("log"));
+
+    assertThat(waitForResult(client.describeLog("log")).epochs())
+        .extracting(LogDescription.Epoch::epoch)
+        .containsExactly(writer.getEpoch());
+    assertThat(waitForResult(client.openReader("log").readRecords(5, 7, 2))).isNotEmpty();
   }
 
   @Test

@@ -55,7 +55,7 @@ class ClusterViewTest extends MetadataFixture {
             Duration.ofDays(1),
             512,
             Map.of(),
-            /* restoresExistingLogs= */ false,
+            /* lastSourceEpochs= */ Map.of(),
             1,
             1,
             1 << 20,

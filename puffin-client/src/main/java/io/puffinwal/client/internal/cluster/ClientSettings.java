@@ -15,7 +15,7 @@ public record ClientSettings(
     Duration outcomeRetention,
     int maxEntryItemCount,
     Map<String, Long> firstSequences,
-    boolean restoresExistingLogs,
+    Map<String, Long> lastSourceEpochs,
     int maxInFlightAppendsPerLog,
     int maxPendingAppendsPerLog,
     long maxPendingBytes,

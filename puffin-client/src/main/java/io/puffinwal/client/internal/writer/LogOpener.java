@@ -74,6 +74,9 @@ final class LogOpener {
   /** A quorum's promise at the start, so every open at a higher epoch is concurrent. */
   private long initialPromise;
 
+  /** The Unix time of the first granted seal, so that every attempt skips to the same epoch. */
+  private long firstSealMillis = Long.MAX_VALUE;
+
   /** The last decoded entry. The refusals and the grants usually carry the same one. */
   private MetadataEntry decodedEntry = MetadataEntry.NONE;
 
@@ -360,9 +363,15 @@ final class LogOpener {
         return;
       }
       donorEntry = entry;
-      long minEpoch = RestoredEpochs.getMinChosenEpoch(entry, findFirstSequence());
-      if (requestedEpoch == ANY_EPOCH && epoch < minEpoch) {
-        abandonFor(minEpoch - 1);
+      firstSealMillis = Math.min(firstSealMillis, epochClock.startMillis());
+      boolean hasToken = requestedEpoch != ANY_EPOCH;
+      long minEpoch = RestoredEpochs.computeMinEpoch(entry, hasToken, firstSealMillis);
+      if (epoch < minEpoch && findFirstSequence() == null) {
+        if (hasToken) {
+          scope.fail(new FencedException(metadataLogId.name().toString(), epoch, minEpoch - 1));
+        } else {
+          abandonFor(minEpoch - 1);
+        }
         return;
       }
       if (donor.entry().length == 0) {
@@ -432,8 +441,10 @@ final class LogOpener {
                         entry,
                         next,
                         findFirstSequence(),
-                        cluster.getSettings().restoresExistingLogs(),
-                        opening.timeMillis()),
+                        cluster
+                            .getSettings()
+                            .lastSourceEpochs()
+                            .get(metadataLogId.name().toString())),
                     compacted -> commitEntry(cleaner.removeDeleted(compacted), entryEnd, commit))
                 .start();
           };

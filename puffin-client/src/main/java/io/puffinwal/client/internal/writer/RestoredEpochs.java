@@ -1,63 +1,71 @@
 package io.puffinwal.client.internal.writer;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.Reservation;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * R13: keeps a restored log from resolving the epochs of its source, whose last epoch is unknown.
  *
- * <p>A restore reserves a range of epochs by setting the oldest resolvable epoch far above its own.
- * The first ordinary open ends the reservation, and becomes the oldest resolvable epoch. If it
- * chooses its epoch, it skips the range. An application's fencing token may be within the range,
- * because it exceeds the source's epochs by contract.
+ * <p>A restore writes in low epochs under a {@link Reservation}. The first ordinary open ends it,
+ * and becomes the oldest resolvable epoch. If it chooses its epoch, it skips all that the source
+ * can have used. An application's fencing token exceeds those by contract.
  */
 final class RestoredEpochs {
-  /** A reservation grows with the Unix time, so it covers those of earlier restores. */
-  private static final long RESERVED_EPOCHS_PER_MILLISECOND = 1024;
+  /** The count grows with the Unix time, so it covers the epochs that the source has skipped. */
+  private static final long SKIPPED_EPOCHS_PER_MILLISECOND = 1024;
 
-  private static final long MIN_RESERVED_EPOCH_COUNT = 1L << 32;
+  private static final long MIN_SKIPPED_EPOCH_COUNT = 1L << 32;
 
   private RestoredEpochs() {}
 
   /**
-   * Returns the least epoch that an opener without a fencing token may choose after {@code donor}.
-   *
-   * @param firstSequence null unless this client restores the log
+   * Returns the least epoch of an ordinary open after {@code donor}, or 0 if it is not reserved.
    */
-  static long getMinChosenEpoch(MetadataEntry donor, @Nullable Long firstSequence) {
-    return firstSequence == null ? donor.history().oldestResolvableEpoch() : 0;
+  static long computeMinEpoch(MetadataEntry donor, boolean hasToken, long nowMillis) {
+    if (!Reservation.isReserved(donor)) {
+      return 0;
+    }
+    long firstEpoch = Reservation.getLastEpoch(donor) + 1;
+    long skippedCount =
+        Math.min(
+            MIN_SKIPPED_EPOCH_COUNT + Math.max(0, nowMillis) * SKIPPED_EPOCHS_PER_MILLISECOND,
+            (Long.MAX_VALUE - firstEpoch) / 2);
+    return hasToken ? firstEpoch : firstEpoch + skippedCount;
   }
 
   /**
    * Starts, extends or ends the reservation in {@code next}, the first entry of an epoch.
    *
    * @param firstSequence null unless this client restores the log
-   * @param restoresExistingLogs true if the caller has verified that an existing log is a prefix of
+   * @param lastSourceEpoch null unless the caller has verified that an existing log is a prefix of
    *     its source
    */
   static MetadataEntry updateReservation(
       MetadataEntry donor,
       MetadataEntry next,
       @Nullable Long firstSequence,
-      boolean restoresExistingLogs,
-      long nowMillis) {
-    long donorOldestEpoch = donor.history().oldestResolvableEpoch();
-    boolean isReserved = donorOldestEpoch > donor.epoch();
-    long oldestEpoch = next.history().oldestResolvableEpoch();
+      @Nullable Long lastSourceEpoch) {
+    boolean isReserved = Reservation.isReserved(donor);
     boolean isNew = donor.epoch() == MetadataEntry.NONE.epoch();
     if (firstSequence != null
         && (isReserved
             || isNew
-            || (restoresExistingLogs
+            || (lastSourceEpoch != null
                 && (!donor.isDeleted() || firstSequence == next.epochStartSequence())))) {
-      long reservedCount =
-          Math.min(
-              MIN_RESERVED_EPOCH_COUNT + Math.max(0, nowMillis) * RESERVED_EPOCHS_PER_MILLISECOND,
-              (Long.MAX_VALUE - next.epoch()) / 2);
-      oldestEpoch = Math.max(oldestEpoch, next.epoch() + reservedCount);
-    } else if (isReserved) {
-      oldestEpoch = next.epoch();
+      long lastEpoch =
+          Math.max(Reservation.getLastEpoch(next), requireNonNullElse(lastSourceEpoch, 0L));
+      return next.withHistory(
+          next.history().withOldestResolvableEpoch(Reservation.encodeSourceEpoch(lastEpoch)));
     }
-    return next.withHistory(next.history().withOldestResolvableEpoch(oldestEpoch));
+    // No expired range remains, because version 0.3.0 lowers the oldest resolvable epoch to the
+    // successor of a range that it forgets.
+    return isReserved
+        ? next.withHistory(new EpochHistory(next.epoch(), next.history().archives(), List.of()))
+        : next;
   }
 }
