@@ -9,7 +9,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImportIT {
   @Test
@@ -131,27 +130,6 @@ class ImportIT {
       }
 
       runner.runCommand("log append payments --epoch 8", "b\n").assertExitCode(0);
-    } finally {
-      runner.stopCluster();
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The first import has used epoch 1, so the second needs epoch 2 for its records",
-      withExceptions = AssertionError.class)
-  void secondImportAcceptsTheTokenAfterTheLogsOwnEpoch(@TempDir Path directory) throws Exception {
-    List<String> lines = List.of(formatRecord(0, 1, 0), formatRecord(1, 1, 0));
-    Path file = directory.resolve("records.jsonl");
-    var runner = new CommandRunner(directory);
-    runner.startCluster("");
-    try {
-      for (int lineCount : new int[] {1, 2}) {
-        Files.write(file, lines.subList(0, lineCount));
-        runner.runSuccessfully("log import " + file);
-      }
-
-      runner.runCommand("log append payments --epoch 2", "b\n").assertExitCode(0);
     } finally {
       runner.stopCluster();
     }

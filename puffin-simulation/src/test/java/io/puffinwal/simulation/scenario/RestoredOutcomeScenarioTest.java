@@ -1,6 +1,7 @@
 package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.client.AppendOutcome;
@@ -97,6 +98,61 @@ class RestoredOutcomeScenarioTest extends DirectClientScenario {
         .hasMessageContaining("outcome has expired");
   }
 
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "A restore without setFirstSequences sends the requests of an ordinary writer",
+      withExceptions = AssertionError.class)
+  void restoreWithoutFirstSequencesExpiresTheSourceEpochs() {
+    startCluster(1);
+    PuffinClient client = connectClient();
+    waitForResult(waitForResult(client.openWriter("log")).importRecord(PAYLOAD, 1000));
+    waitForResult(client.openWriter("log"));
+
+    assertExpired(client, 1);
+  }
+
+  @RepeatedTest(2)
+  void lastSourceEpochRepairsARestoreWithoutAReservation() {
+    startCluster(1);
+    PuffinClient client = connectClient();
+    waitForResult(waitForResult(client.openWriter("log")).importRecord(PAYLOAD, 1000));
+    assertResolvesAppends(client, waitForResult(client.openWriter("log")));
+
+    waitForResult(connectImporter(0).openWriter("log"));
+
+    assertResolvesAppends(client, waitForResult(client.openWriter("log")));
+    assertExpired(client, 1, 2, 3, 1_000_000);
+  }
+
+  @RepeatedTest(2)
+  void restoredLogAcceptsOnlyTheTokensAboveTheLastSourceEpoch() {
+    startCluster(1);
+    for (long lastSourceEpoch : new long[] {7, 5}) {
+      waitForResult(connectImporter(lastSourceEpoch).openWriter("log"));
+    }
+    PuffinClient client = connectClient();
+
+    assertThatThrownBy(() -> waitForResult(client.openWriter("log", 7)))
+        .hasMessageContaining("fencingEpoch=7");
+    assertResolvesAppends(client, waitForResult(client.openWriter("log", 8)));
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "The first restore has used epoch 1, so the second needs epoch 2",
+      withExceptions = AssertionError.class)
+  void secondRestoreAcceptsTheTokenAfterTheLogsOwnEpoch() {
+    startCluster(1);
+    PuffinClient importer = connectImporter(1);
+    waitForResult(importer.openWriter("log"));
+    waitForResult(importer.openWriter("log"));
+
+    assertThatCode(() -> waitForResult(connectClient().openWriter("log", 2)))
+        .doesNotThrowAnyException();
+  }
+
   @RepeatedTest(2)
   void firstSequenceDoesNotAffectAnExistingLog() {
     startCluster(1);
@@ -131,6 +187,17 @@ class RestoredOutcomeScenarioTest extends DirectClientScenario {
       waitForResult(waitForResult(importer.openWriter("log")).importRecord(PAYLOAD, 1000));
     }
     return connectClient();
+  }
+
+  private PuffinClient connectImporter(long lastSourceEpoch) {
+    SimulatedProcess process = startClient().getProcess();
+    return connectClient(
+        process,
+        network.createEndpoint(process),
+        builder ->
+            builder
+                .setFirstSequences(Map.of("log", 0L))
+                .setLastSourceEpochs(Map.of("log", lastSourceEpoch)));
   }
 
   private void assertResolvesAppends(PuffinClient client, LogWriter writer) {
