@@ -116,6 +116,31 @@ class CursorLimitScenarioTest extends ConsumerScenario {
   }
 
   @RepeatedTest(2)
+  void commitsOfOneFlushReportTheirOwnOutcomes() {
+    startCluster(createLargeSettings(1).withMaxReplicaCount(MAX_REPLICA_COUNT));
+    SimulatedClient client = startClient();
+    List<SimulatedWriter> writers = openAll(client, listLogs(LOG_COUNT));
+    SimulatedConsumer consumer = openConsumer(client);
+    commitRecords(writers.getFirst(), 1);
+    waitForValue(commitNextRecords(consumer, 1));
+    commitRecords(writers.getFirst(), 1);
+    List<LogPage> storedPages = waitForValue(consumer.pollPages());
+    commitRecords(writers.getLast(), 1);
+    List<LogPage> refusedPages = waitForValue(consumer.pollPages());
+    storeUnregisteredCursors(140);
+
+    // The first commit flushes at once, and the other two wait for the next flush.
+    consumer.commitPages(storedPages);
+    var refusedCommit = consumer.commitPages(refusedPages);
+    var storedCommit = consumer.commitPages(storedPages);
+
+    assertThat(waitForFailure(refusedCommit)).hasMessageContaining("Too many cursors");
+    assertThat(waitForFailure(storedCommit)).isNull();
+    // The final check would commit the refused cursor.
+    expectsProgress = false;
+  }
+
+  @RepeatedTest(2)
   void consumerWithoutCursorsReleasesTheSegmentsThatFillTheLimit() {
     startCluster(createLargeSettings(1).withMaxReplicaCount(112));
     SimulatedClient client = startClient();

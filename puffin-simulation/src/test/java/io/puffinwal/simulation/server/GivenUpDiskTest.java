@@ -20,13 +20,18 @@ import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ResetConsumers;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.StoreCursors;
+import io.puffinwal.protocol.message.StoreCursorsResponse;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R22: the segments that only the metadata on a given-up disk may list. */
 class GivenUpDiskTest extends RebuildFixture {
@@ -90,6 +95,58 @@ class GivenUpDiskTest extends RebuildFixture {
 
     assertThatThrownBy(() -> pollPages(consumer)).hasMessageContaining("lost a delivered record");
     assertThat(listPayloads(pollPages(openConsumer(name)))).endsWith("replacement", "next");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void runningConsumerFailsAtTheOpenAfterARepeatedEpoch(int lostOpenCount) {
+    LogConsumer consumer = repeatLostEpochs(lostOpenCount);
+
+    openAndAppend(findLog(0), "next");
+
+    assertThatThrownBy(() -> pollPages(consumer)).hasMessageContaining("lost a delivered record");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The tail stays subscribed to the lost segment until it receives a later entry",
+      withExceptions = AssertionError.class)
+  void runningConsumerFailsInARepeatedEpoch() {
+    LogConsumer consumer = repeatLostEpochs(1);
+
+    assertThatThrownBy(() -> pollPages(consumer)).hasMessageContaining("lost a delivered record");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A stored cursor has no epoch, and the open has not seen it",
+      withExceptions = AssertionError.class)
+  void commitAfterTheNextOpenSkipsNoReplacement() {
+    LogConsumer consumer = loseDeliveredRecord(/* isCommitted= */ false);
+    consumer.close();
+    String name = findLog(0);
+    assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
+
+    storeCursor(name, 2, IntStream.range(0, 3));
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A stored cursor has no epoch, and the open has not seen it",
+      withExceptions = AssertionError.class)
+  void cursorOfAVoterThatMissedTheNextOpenSkipsNoReplacement() {
+    loseDeliveredRecord(/* isCommitted= */ false).close();
+    String name = findLog(0);
+    String nodeId = getVoterId(0);
+    storeCursor(name, 2, IntStream.of(0));
+    cluster.killNode(nodeId);
+    assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
+
+    startNodes(List.of(nodeId));
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
   }
 
   /** The cursor exceeds the end that the writer's open settled, but not the log's end. */
@@ -163,28 +220,84 @@ class GivenUpDiskTest extends RebuildFixture {
     return operator.getLastResponse();
   }
 
-  /** The statement about the restored disk is false, so the record at sequence 1 is lost. */
+  /**
+   * Returns an instance whose last record is lost together with {@code openCount} entries. As many
+   * later writers have used the same epochs.
+   */
+  private LogConsumer repeatLostEpochs(int openCount) {
+    startCluster(1, 1);
+    String name = findLog(0);
+    LogConsumer consumer = openConsumer(name);
+    loseWrites(
+        0,
+        () -> {
+          for (int index = 1; index < openCount; index++) {
+            runClient(client -> client.openWriter(name));
+          }
+          assertThat(openAndAppend(name, "lost")).isEqualTo(1);
+          assertThat(listPayloads(pollPages(consumer))).endsWith("lost");
+        });
+    for (int index = 0; index < openCount; index++) {
+      assertThat(openAndAppend(name, "replacement")).isEqualTo(1 + index);
+    }
+    return consumer;
+  }
+
+  private long openAndAppend(String name, String payload) {
+    return runClient(
+        client ->
+            client.openWriter(name).thenCompose(log -> log.appendRecord(payload.getBytes(UTF_8))));
+  }
+
+  /** Delivers the delayed commit of a stopped instance to the voters in {@code zoneIndexes}. */
+  private void storeCursor(String name, long sequence, IntStream zoneIndexes) {
+    long consumerId = cluster.getState().consumers().listByName("warehouse").getFirst().getId();
+    var request =
+        new StoreCursors(
+            0, consumerId, List.of(new StoreCursors.Cursor(LogName.of(name), sequence)));
+    zoneIndexes.forEach(
+        zoneIndex -> {
+          var client = new RawClient(cluster.getNode(getVoterId(zoneIndex)), "");
+          client.sendRequest(2, request);
+          cluster.runFor(Duration.ofMillis(100));
+          if (!(client.getLastResponse() instanceof StoreCursorsResponse response
+              && response.result() == Result.OK)) {
+            throw new IllegalStateException("Cursor was refused: " + client.getLastResponse());
+          }
+        });
+  }
+
+  /** Returns an instance that has received the record at sequence 1, which is lost. */
   private LogConsumer loseDeliveredRecord(boolean isCommitted) {
     startCluster(1, 2);
     String name = findLog(0);
-    List<String> holderIds =
-        cluster.getState().getMembership(1).members().stream().map(Member::nodeId).toList();
     LogWriter writer = openInPartition(createClient(), 1, name);
     LogConsumer consumer = openConsumer(name);
+    loseWrites(
+        1,
+        () -> {
+          waitForResult(writer.appendRecord("lost".getBytes(UTF_8)));
+          List<LogPage> pages = pollPages(consumer);
+          if (isCommitted) {
+            waitForResult(consumer.commitPages(pages));
+          }
+        });
+    return consumer;
+  }
+
+  /** The statement about the restored disk is false, so {@code partition} loses the writes. */
+  private void loseWrites(int partition, Runnable runWrites) {
+    List<String> holderIds =
+        cluster.getState().getMembership(partition).members().stream().map(Member::nodeId).toList();
     cluster.runFor(SETTLING_DURATION);
     Runnable endOutage = cluster.metadata.addOutage(_ -> true);
     cluster.killNode(holderIds.get(1));
     MemoryDisk.Snapshot snapshot = cluster.getNode(holderIds.get(0)).getDisk().createSnapshot();
-    waitForResult(writer.appendRecord("lost".getBytes(UTF_8)));
-    List<LogPage> pages = pollPages(consumer);
-    if (isCommitted) {
-      waitForResult(consumer.commitPages(pages));
-    }
+    runWrites.run();
     killNodes(holderIds);
     cluster.getNode(holderIds.get(0)).getDisk().restoreSnapshot(snapshot);
     endOutage.run();
     startNodes(holderIds.subList(0, 2));
     trustDisks(new TrustDisks(holderIds.subList(0, 2), holderIds.subList(2, 3), List.of(), false));
-    return consumer;
   }
 }

@@ -72,6 +72,10 @@ final class CursorWriter {
   private final Map<BatchKey, Batch> batchesByKey = new LinkedHashMap<>();
   private final Set<BatchKey> busyKeys = new HashSet<>();
   private CommitGroup openGroup = new CommitGroup();
+
+  /** The open group of the commits with a first cursor, which nodes may refuse. */
+  private CommitGroup openFirstCursorGroup = new CommitGroup();
+
   private boolean isDelaying;
 
   CursorWriter(ClusterView cluster, Scope scope, ConsumerRegistration consumer) {
@@ -92,7 +96,10 @@ final class CursorWriter {
       onCommit.run();
       return;
     }
-    CommitGroup group = openGroup;
+    CommitGroup group =
+        advances.stream().allMatch(advance -> advance.cursor.isStored)
+            ? openGroup
+            : openFirstCursorGroup;
     for (Advance advance : advances) {
       Batch batch = addCursor(advance.cursor, advance.sequence);
       if (group.pendingBatches.add(batch)) {
@@ -131,6 +138,7 @@ final class CursorWriter {
     }
     isDelaying = true;
     openGroup = new CommitGroup();
+    openFirstCursorGroup = new CommitGroup();
     long delayNanos = MIN_DELAY_NANOS;
     for (BatchKey key : List.copyOf(batchesByKey.keySet())) {
       if (busyKeys.add(key)) {

@@ -8,6 +8,7 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.reader.RetainedSubscriber;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.function.Consumer;
@@ -29,6 +30,12 @@ final class LogTail implements RetainedSubscriber {
 
   private long lastSequence = -1;
 
+  /** The opener of {@link #lastEpoch}, or 0 if it is unknown. */
+  private long lastOwnerId;
+
+  /** The entry of the greatest epoch that the stream has received. */
+  private MetadataEntry latestEntry = MetadataEntry.NONE;
+
   /** {@code previous} is the log's last tail, which has ended. */
   LogTail(
       String logName,
@@ -39,6 +46,7 @@ final class LogTail implements RetainedSubscriber {
     if (previous != null) {
       lastEpoch = previous.lastEpoch;
       lastSequence = previous.lastSequence;
+      lastOwnerId = previous.lastOwnerId;
     }
     this.logName = logName;
     this.buffer = buffer;
@@ -76,25 +84,40 @@ final class LogTail implements RetainedSubscriber {
     buffer.addBacklog(requireNonNull(subscription));
   }
 
-  /** R9: an epoch starts after every committed record of the earlier ones. */
+  /** R9: an epoch starts after every committed record of the earlier ones, and has one opener. */
   @Override
   public @Nullable PuffinException findLossFailure(MetadataEntry entry) {
+    latestEntry = entry.epoch() >= latestEntry.epoch() ? entry : latestEntry;
+    long ownerId = findOwnerId(entry, lastEpoch);
+    boolean isGrantedAgain = ownerId != 0 && lastOwnerId != 0 && ownerId != lastOwnerId;
     boolean isLost =
         entry.epoch() > lastEpoch
             && (entry.epochStartSequence() <= lastSequence
                 || entry.history().ranges().stream()
-                    .anyMatch(range -> range.epoch() > lastEpoch && range.contains(lastSequence)));
-    return isLost
+                    .anyMatch(range -> range.epoch() != lastEpoch && range.contains(lastSequence)));
+    return isLost || isGrantedAgain
         ? new ClosedException(
             "Consumer stopped, because its log has lost a delivered record and assigns its sequence again: logName=%s sequence=%d epoch=%d. Drop the consumer and open it again, to receive all stored records."
                 .formatted(logName, lastSequence, lastEpoch))
         : null;
   }
 
+  /** Returns 0 if {@code entry} lists no segment of {@code epoch}, or one of format 1. */
+  private static long findOwnerId(MetadataEntry entry, long epoch) {
+    for (Segment segment : entry.segments()) {
+      if (segment.epoch() == epoch) {
+        return segment.ownerId();
+      }
+    }
+    return 0;
+  }
+
   @Override
   public void onNext(List<LogRecord> records) {
     LogPage page = new LogPage(logName, records);
-    lastEpoch = records.get(records.size() - 1).epoch();
+    long epoch = records.get(records.size() - 1).epoch();
+    lastOwnerId = epoch == lastEpoch ? lastOwnerId : findOwnerId(latestEntry, epoch);
+    lastEpoch = epoch;
     lastSequence = page.getEndSequence() - 1;
     nextSequence = page.getEndSequence();
     buffer.addPage(requireNonNull(subscription), page);
