@@ -94,6 +94,9 @@ public interface LogWriter extends AutoCloseable {
    * Like {@link #appendRecord(byte[])}, for a record that was first appended elsewhere. Its {@link
    * LogRecord#timestampMillis} is the greater of {@code timestampMillis} and its predecessor's.
    *
+   * <p>A restore from another Puffin cluster also needs {@link
+   * PuffinClientBuilder#setFirstSequences}, even at sequence 0, to expire that cluster's epochs.
+   *
    * @throws IllegalStateException if {@code timestampMillis} is positive, and this writer was
    *     opened below feature level 4
    * @throws UnsupportedOperationException only in an application's own implementation

@@ -154,6 +154,14 @@ class RestoredOutcomeScenarioTest extends DirectClientScenario {
   }
 
   @RepeatedTest(2)
+  void logCreatedAfterARestoreAcceptsASmallToken() {
+    PuffinClient client = restoreLog();
+    waitForResult(client.openWriter("new"));
+
+    assertThat(waitForResult(client.openWriter("new", 2)).getEpoch()).isEqualTo(2);
+  }
+
+  @RepeatedTest(2)
   void firstSequenceDoesNotAffectAnExistingLog() {
     startCluster(1);
     LogWriter owner = waitForResult(connectClient().openWriter("log"));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
@@ -24,7 +25,11 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.StoreCursorsResponse;
 import io.puffinwal.protocol.message.TrustDisks;
+import io.puffinwal.runtime.Connection;
+import io.puffinwal.runtime.Network;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.disk.MemoryDisk;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -37,6 +42,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class GivenUpDiskTest extends RebuildFixture {
   private static final QuorumLogId UNLISTED_ID = new QuorumLogId(LogName.of("log-0"), 0, 1, 7);
   private static final Duration COLLECTION_DURATION = Duration.ofSeconds(30);
+
+  /** The consumer's id before the loss. */
+  private long consumerId;
 
   @Test
   void keepsAnUnlistedSegmentUntilTheKeptCopyIsRemoved() {
@@ -149,6 +157,35 @@ class GivenUpDiskTest extends RebuildFixture {
     assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A stored cursor has no epoch, and a writer of 0.3.0 requests no reset",
+      withExceptions = AssertionError.class)
+  void consumerReceivesTheReplacementOfAWriterThatResetsNothing() {
+    loseDeliveredRecord(/* isCommitted= */ true).close();
+    String name = findLog(0);
+    LogWriter writer = waitForResult(createClientWithoutResets().openWriter(name));
+    waitForResult(writer.appendRecord("replacement".getBytes(UTF_8)));
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
+  }
+
+  @Test
+  void trueStatementKeepsTheCursors() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    LogConsumer consumer = openConsumer(name);
+    waitForResult(consumer.commitPages(pollPages(consumer)));
+    consumer.close();
+    killNodes(List.of("a0", "b0"));
+    startNodes(List.of("a0"));
+
+    declareGone("b0", "a0");
+
+    assertThat(openAndAppend(name, "next")).isEqualTo(1);
+    assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("next");
+  }
+
   /** The cursor exceeds the end that the writer's open settled, but not the log's end. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -243,6 +280,30 @@ class GivenUpDiskTest extends RebuildFixture {
     return consumer;
   }
 
+  /** Returns a client whose {@link ResetConsumers} requests name no consumer. */
+  private PuffinClient createClientWithoutResets() {
+    SimulatedProcess process = cluster.createProcess("operator");
+    Network network = cluster.createNetwork(process);
+    return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
+        .build(
+            process,
+            (address, trafficClass, listener) ->
+                removeResets(network.connect(address, trafficClass, listener)));
+  }
+
+  private static Connection removeResets(Connection connection) {
+    return (Connection)
+        Proxy.newProxyInstance(
+            Connection.class.getClassLoader(),
+            new Class<?>[] {Connection.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("send") && arguments[1] instanceof ResetConsumers reset) {
+                arguments[1] = new ResetConsumers(reset.id(), List.of());
+              }
+              return method.invoke(connection, arguments);
+            });
+  }
+
   private long openAndAppend(String name, String payload) {
     return runClient(
         client ->
@@ -251,7 +312,6 @@ class GivenUpDiskTest extends RebuildFixture {
 
   /** Delivers the delayed commit of a stopped instance to the voters in {@code zoneIndexes}. */
   private void storeCursor(String name, long sequence, IntStream zoneIndexes) {
-    long consumerId = cluster.getState().consumers().listByName("warehouse").getFirst().getId();
     var request =
         new StoreCursors(
             0, consumerId, List.of(new StoreCursors.Cursor(LogName.of(name), sequence)));
@@ -261,7 +321,7 @@ class GivenUpDiskTest extends RebuildFixture {
           client.sendRequest(2, request);
           cluster.runFor(Duration.ofMillis(100));
           if (!(client.getLastResponse() instanceof StoreCursorsResponse response
-              && response.result() == Result.OK)) {
+              && (response.result() == Result.OK || response.result() == Result.DELETED))) {
             throw new IllegalStateException("Cursor was refused: " + client.getLastResponse());
           }
         });
@@ -294,6 +354,7 @@ class GivenUpDiskTest extends RebuildFixture {
     cluster.killNode(holderIds.get(1));
     MemoryDisk.Snapshot snapshot = cluster.getNode(holderIds.get(0)).getDisk().createSnapshot();
     runWrites.run();
+    consumerId = cluster.getState().consumers().listByName("warehouse").getFirst().getId();
     killNodes(holderIds);
     cluster.getNode(holderIds.get(0)).getDisk().restoreSnapshot(snapshot);
     endOutage.run();
