@@ -25,9 +25,20 @@ So the cursors count only records of earlier epochs, and R3 puts the settled end
 
 The operator has broken the premise of every guarantee, so this is a defence, not a promise.
 
-- A writer or a majority of voters of 0.3.0 resets nothing.
-- A commit that is stored only after the open, or only on a voter that did not grant it, is not seen. The instance that sent it fails if it still runs.
-- If the metadata log lost entries too, an epoch can be granted twice, and a running instance may not notice.
+Three cases were reproduced, and their tests in `GivenUpDiskTest` are expected to fail:
+
+| Case | Test |
+|---|---|
+| A writer or a majority of voters of 0.3.0 resets nothing | `consumerReceivesTheReplacementOfAWriterThatResetsNothing` |
+| A commit is stored only after the open. The instance that sent it fails if it still runs | `commitAfterTheNextOpenSkipsNoReplacement` |
+| A commit is only on a voter that did not grant the open | `cursorOfAVoterThatMissedTheNextOpenSkipsNoReplacement` |
+
+An epoch that is granted twice has [its own entry](consumer-in-repeated-epoch.md).
+
+**Attempt.** A prototype reset all consumers at every `trust-disks` that changes a partition. All three tests passed, and `trueStatementKeepsTheCursors` failed. It would break CONSUMER for operators who keep the premise, so it was discarded.
+
+**No later check can work with these cursors.** Once the replacement is appended, the stored state equals that of a history in which nothing was lost and the consumer committed the replacement. There the cursor must hold.
+An epoch in the request would not suffice, because one lagging voter accepts it and repair spreads the maximum. An epoch in each stored cursor would, but needs a new replica format, and consumers and nodes of 0.3.0 have none. It was not built.
 
 ## Tests
 

@@ -12,7 +12,6 @@
 
 **Test.** `ImportIT.expiresTheSourceEpochsOfAnExistingPrefix`.
 
-**Cost and limit.** The epochs that wrote the prefix expire too. The import does not open a log that already has all records and the export's last epoch, so that log gets no reservation.
+**Cost.** The epochs that wrote the prefix expire too.
 
-**Still open.** An independent tester (a model), final part, showed the remaining gap on real processes: after an import onto a complete log, an absent append of the source resolved as committed. It also found that the import fails at an epoch above 2^62,
-which `openAtLastEpoch` passes as a token. No fix has been attempted yet. `expiresTheSourceEpochsOfACompleteLog` and `importsARecordAboveTheGreatestFencingToken` of `ImportIT` are expected to fail.
+This missed [a log that already had all records](import-onto-complete-log.md). `setLastSourceEpochs` has since [replaced the setting](second-import-token.md).

@@ -1,3 +1,5 @@
+Superseded in part by [second-import-token](second-import-token.md), [import-onto-complete-log](import-onto-complete-log.md) and [restores-without-reservation](restores-without-reservation.md).
+
 # A restored log answered for its source's epochs
 
 2027-01-09. Found by an independent tester (a model), operator part.

@@ -1,0 +1,16 @@
+# A running consumer skipped records of an epoch that was granted twice
+
+2027-01-09. Left open by a developer (a model) in [cursors-beyond-the-end](cursors-beyond-the-end.md).
+
+**How it showed.** After a false statement to `trust-disks`, the metadata log lost the entry of the epoch whose record an instance had read. The next writer received that epoch again. After one more takeover, the instance continued beyond the replacing record without an error.
+
+**Cause.** It recognized a loss only by a later epoch at a delivered sequence.
+
+**Fix (R26).** It also fails if an entry lists another opener for its last record's epoch, or any other epoch's range with that sequence. An epoch has one opener and ranges are final, so neither occurs without a loss.
+
+**Test.** `GivenUpDiskTest.runningConsumerFailsAtTheOpenAfterARepeatedEpoch`.
+
+**Still open.** Until it receives an entry beyond the lost ones, the instance stays subscribed to the lost segment, and receives neither records nor the error. It skips nothing. `runningConsumerFailsInARepeatedEpoch` is expected to fail.
+
+**Failed attempt.** A query that starts after a delivery must return that record's epoch or a later one. That check never ran, because a tail resubscribes after a node's restart without a query. It was removed.
+A query at each resubscription would add one per tailed log to every node failure, and could still precede the loss.
