@@ -249,7 +249,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [simulated-initialization](simulated-initialization.md) | 2027-01-09 | The simulated operator initializes again only on the advice of the rebuild command | Holds |
 | [stale-marks-stop-new-cluster](stale-marks-stop-new-cluster.md) | 2027-01-09 | `cluster init` resets the disk marks of an earlier cluster | Holds |
 | [cursors-after-a-fork](cursors-after-a-fork.md) | 2027-01-09 | Giving up a history gives every consumer a new id | Holds |
-| [cursors-beyond-the-end](cursors-beyond-the-end.md) | 2027-01-09 | An open resets a consumer whose cursor exceeds the settled end | Holds |
+| [cursors-beyond-the-end](cursors-beyond-the-end.md) | 2027-01-09 | An open resets a consumer whose cursor exceeds the settled end | Holds; three cases are open |
+| [consumer-in-repeated-epoch](consumer-in-repeated-epoch.md) | 2027-01-09 | A running consumer detects an epoch with two openers | Holds; one case is open |
 | [unverified-consumer-reset](unverified-consumer-reset.md) | 2027-01-09 | A node resets a consumer only after quorum reads show its cursor beyond the end | Holds |
 | [ambiguous-segments](ambiguous-segments.md) | 2027-01-09 | After an accepted fork, joins compare the records of 0.2.0 | Holds |
 | [conflict-after-empty-takeovers](conflict-after-empty-takeovers.md) | 2027-01-09 | Epoch ranges and open segments reveal conflicts that segment lists hide | Holds |
@@ -270,10 +271,13 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [zookeeper-leader-without-voter](zookeeper-leader-without-voter.md) | 2027-01-09 | A new ZooKeeper leader resigns when its voter returns to the election | Holds |
 | [export-range](export-range.md) | 2027-01-09 | An export has the range that readers saw | Holds |
 | [deleted-log-after-import](deleted-log-after-import.md) | 2027-01-09 | An export states the end of each deleted log, and an import continues there | Holds |
-| [restored-epochs](restored-epochs.md) | 2027-01-09 | A restore reserves its source's epochs, which resolve as expired | Holds |
+| [restored-epochs](restored-epochs.md) | 2027-01-09 | A restore reserves its source's epochs, which resolve as expired | Partly superseded by [second-import-token](second-import-token.md) |
 | [first-sequence-of-existing-log](first-sequence-of-existing-log.md) | 2027-01-09 | `setFirstSequences` starts a reservation only in a new log | Holds |
 | [import-onto-prefix](import-onto-prefix.md) | 2027-01-09 | An import also reserves the source's epochs in an existing prefix | Holds |
-| [second-import-token](second-import-token.md) | 2027-01-09 | A second import consumes the next fencing token | Open |
+| [import-onto-complete-log](import-onto-complete-log.md) | 2027-01-09 | An import also reserves the source's epochs in a log that has all records | Holds |
+| [second-import-token](second-import-token.md) | 2027-01-09 | A reservation states the source's last epoch, so an import writes in low epochs | Holds; one case is open |
+| [import-above-greatest-token](import-above-greatest-token.md) | 2027-01-09 | An export with an epoch above 2^62 can be imported | Holds |
+| [restores-without-reservation](restores-without-reservation.md) | 2027-01-09 | Writers of 0.3.0 keep a restore's epochs expired. Omitted logs and undeclared restores reuse them | Partly open |
 | [chroot-without-read-permission](chroot-without-read-permission.md) | 2027-01-09 | A rebuild accepts a chroot path that it may not read | Holds |
 | [import-input](import-input.md) | 2027-01-09 | An import reads its whole file, and names the cause of a refusal | Holds |
 | [export-coverage](export-coverage.md) | 2027-01-09 | An export is complete only with every directory of the commit set | Holds |
@@ -293,6 +297,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [cursor-limit-deadlock](cursor-limit-deadlock.md) | 2027-01-09 | Held segments do not count against the cursors that release them | Holds |
 | [cursors-after-upgrade](cursors-after-upgrade.md) | 2027-01-09 | Cursors have their own budget beside the replica limit | Holds |
 | [refused-first-cursor](refused-first-cursor.md) | 2027-01-09 | Stored cursors do not wait for a refused first cursor | Holds |
+| [shared-commit-group](shared-commit-group.md) | 2027-01-09 | A commit does not wait for another commit's refused cursor | Holds |
 | [join-copies-cursors](join-copies-cursors.md) | 2027-01-09 | A join copies one range at a time, and waits where the heap is full | Holds |
 | [ledger-stale-error](ledger-stale-error.md) | 2027-01-09 | The ledger reports an out-of-order number only after it has verified its ownership | Holds |
 | [ledger-large-snapshot](ledger-large-snapshot.md) | 2027-01-09 | Snapshots span records, and an unresolved payment is UNKNOWN, not ERROR | Holds |
