@@ -368,7 +368,7 @@ final class RebuildPlanner {
   /**
    * A process of release 0.3.0 takes a new incarnation for a successor's, and exits. It keeps its
    * incarnation instead if its disk is given up, which restarts it, if it has not answered, or if
-   * its state has every join. It then still rejoins like a restarted disk, and it restarts if it
+   * its history has every join. It then still rejoins like a restarted disk, and it restarts if it
    * has used a later state, from which the rebuilt one does not descend.
    */
   private boolean keepsIncarnation(NodeInfo node, boolean isProven, boolean isGivenUp) {
@@ -389,7 +389,7 @@ final class RebuildPlanner {
     if (copy.status != Status.SERVING || copy.incarnation != node.incarnation()) {
       return false;
     }
-    if (!isGivenUp && !includesAllJoins(copy.stored)) {
+    if (!isGivenUp && !isInHistoryWithAllJoins(copy.stored)) {
       throw new ClusterOperationException(
           "Node %s runs release %s, and has not detected that another history has completed joins; nothing was changed. Restart it unless it restarts by itself, and run the command again."
               .formatted(node.id(), node.release().version()));
@@ -398,9 +398,13 @@ final class RebuildPlanner {
   }
 
   /** Otherwise a member id of the rebuilt state may stand for a join of another process. */
-  private boolean includesAllJoins(@Nullable StoredClusterState stored) {
+  private boolean isInHistoryWithAllJoins(@Nullable StoredClusterState stored) {
     return stored != null
-        && heads.stream().allMatch(head -> stored.lineage().includesJoins(head.lineage()));
+        && heads.stream()
+            .filter(head -> head.includesState(stored))
+            .map(StoredClusterState::lineage)
+            .anyMatch(
+                lineage -> heads.stream().allMatch(head -> lineage.includesJoins(head.lineage())));
   }
 
   /** A disk that one history has given up may have been started again in another. */

@@ -125,6 +125,25 @@ class RebuildPlannerTest {
 
   @Test
   void waitsForServingNodeOfRelease030ThatLacksJoinsOfAnotherHistory() {
+    RebuildPlanner planner = createPlannerAfterJoins(/* hasThirdNodeForked= */ true);
+
+    assertThatThrownBy(() -> planner.createPlan(/* acceptsUnreachable= */ false, Instant.EPOCH))
+        .hasMessageContaining("Node c1 runs release 0.3.0");
+  }
+
+  /** Both histories descend from its state, so it detects no fork and does not restart. */
+  @Test
+  void keepsIncarnationOfServingNodeOfRelease030ThatPrecedesTheFork() {
+    RebuildPlan plan =
+        createPlannerAfterJoins(/* hasThirdNodeForked= */ false)
+            .createPlan(/* acceptsUnreachable= */ false, Instant.EPOCH);
+
+    assertThat(plan.isForked()).isTrue();
+    assertThat(plan.state().getNode("c1").incarnation()).isEqualTo(INCARNATION);
+  }
+
+  /** Only the history of a1 has joins. */
+  private static RebuildPlanner createPlannerAfterJoins(boolean hasThirdNodeForked) {
     ClusterState joining = ClusterStates.createInitial(3, 1, 1);
     joining =
         joining.withNode(
@@ -134,15 +153,11 @@ class RebuildPlannerTest {
         first.createSuccessor(ClusterStates.completeJoins(joining, _ -> true), 1);
     StoredClusterState restored = first.createSuccessor(joining, 2);
     SortedMap<String, NodeCopy> copies = new TreeMap<>();
-    for (String nodeId : List.of("a1", "b1")) {
-      copies.put(nodeId, new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, joined, 0));
-    }
-    copies.put(
-        "c1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, INCARNATION, restored, 0));
-    var planner = new RebuildPlanner(copies, Map.of(), null);
-
-    assertThatThrownBy(() -> planner.createPlan(/* acceptsUnreachable= */ false, Instant.EPOCH))
-        .hasMessageContaining("Node c1 runs release 0.3.0");
+    copies.put("a1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, joined, 0));
+    copies.put("b1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, restored, 0));
+    StoredClusterState third = hasThirdNodeForked ? restored : first;
+    copies.put("c1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, INCARNATION, third, 0));
+    return new RebuildPlanner(copies, Map.of(), null);
   }
 
   private static StoredClusterState rebuildForkOfRelease030(boolean hasRivalJoins) {
