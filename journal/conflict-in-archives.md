@@ -31,6 +31,7 @@ One history appended to an open segment. The other closed it as empty, or trunca
 
 Compare a run with one history. Only node c receives the records, and is cut off. The others take the log over, delete the segment and forget its tombstone. Then c returns to the segment's partition and relays its tail, which commits (R15 makes that harmless).
 It has not yet joined the metadata log's partition. In both runs c has the earlier entry and a committed segment, and the others have the later entry. No stored field says whether an owner or a relay proved a commit, and nodes of 0.3.0 would not set one.
-A check would thus stop a healthy partition after tolerated faults.
+
+The attempt ran `OpenSegmentCheck` in every join. It passed 250 random seeds, but stopped a healthy partition in that run, which `ConflictScenarioTest.committedRemainsOfADeletedSegmentAreNoConflict` scripts. It was discarded.
 
 `UnforkedConflictTest.takeoverDoesNotHideTheRecordsOfAnOpenSegment` is the expected failure.

@@ -3,12 +3,14 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.protocol.message.Synchronize;
@@ -17,11 +19,13 @@ import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.server.admin.AdminClient;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -72,6 +76,61 @@ class ConflictScenarioTest extends Scenario {
 
     waitUntil(() -> getMembership().hasConflict());
     assertThat(getMembership().countVoters()).isZero();
+  }
+
+  /** R15: one history leaves a stale entry beside committed records that the later one omits. */
+  @RepeatedTest(SEED_COUNT)
+  void committedRemainsOfADeletedSegmentAreNoConflict() {
+    // No voter of the segment has the metadata log, in which it would find the segment deleted.
+    startCluster(createSettings(2).withPartitionCount(2));
+    int metadataPartition = 1;
+    log =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "ledger" + index)
+            .filter(
+                name ->
+                    cluster.getState().getMetadataLogId(LogName.of(name)).partition()
+                        == metadataPartition)
+            .findFirst()
+            .map(cluster.getOracle()::getLog)
+            .orElseThrow();
+    SimulatedWriter writer = openWriter();
+    commitRecords(writer, 1);
+    writer.rollSegment(0);
+    runMillis(300);
+    disconnect(writer.getClient(), ZONE_A, ZONE_B);
+    Runnable resumeRepair = suspendRepair();
+    AppendHistory append = sendRecords(writer, 1).getFirst();
+    waitUntil(() -> storesRecord(getVoter(ZONE_C), append));
+    runMillis(50);
+    killClient(writer.getClient());
+    Runnable reconnectZone = isolateZone(ZONE_C);
+    resumeRepair.run();
+    openWriter();
+    openWriter();
+    runMillis(1000);
+    List<SimulatedNode> others = List.of(getVoter(ZONE_A), getVoter(ZONE_B));
+    waitUntil(() -> others.stream().allMatch(node -> findReplica(node, append) == null));
+
+    // Zone C first joins the segment's partition, and no node finds the orphan in its metadata log.
+    Runnable allowJoin =
+        dropMessages(
+            delivery ->
+                delivery.message() instanceof JoinRead read
+                    && read.partition() == metadataPartition);
+    Runnable allowCollection =
+        dropMessages(
+            matchType(MessageType.GET_STATUS)
+                .and(delivery -> !delivery.isSegmentRequest())
+                .and(delivery -> delivery.sender().getHost().isStorageNode()));
+    reconnectZone.run();
+    waitUntil(() -> findReplica(getVoter(ZONE_C), append).getState().commit().end() == 1);
+    allowJoin.run();
+    runMillis(15_000);
+    allowCollection.run();
+
+    assertThat(cluster.getState().partitions()).noneMatch(Membership::hasConflict);
+    assertThat(replayLog()).isEqualTo(1);
   }
 
   private Membership getMembership() {
