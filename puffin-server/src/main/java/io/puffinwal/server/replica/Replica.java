@@ -41,6 +41,10 @@ public final class Replica {
 
   long peerLimitBytes;
 
+  // For RelayLimit.
+  int excessBytes;
+  long lastWriterRefusalNanos;
+
   /** True once the writer has announced {@link io.puffinwal.protocol.message.Append#isDraining}. */
   boolean isDraining;
 

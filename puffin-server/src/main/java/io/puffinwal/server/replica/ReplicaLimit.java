@@ -66,6 +66,9 @@ public final class ReplicaLimit {
   /** Recovered segments use only the heap above this usage. Joins keep 1/16 beyond takeovers. */
   private static final double RESERVED_RATIO = 19.0 / 16;
 
+  /** Lets a relay complete a tail that a peer with a slightly lower usage has accepted. */
+  private static final double RELAY_MARGIN_RATIO = 1.0 / 16;
+
   private final ReplicaTable table;
   private final LogStore store;
   private final long maxReplicaCount;
@@ -189,11 +192,21 @@ public final class ReplicaLimit {
 
   /** Returns true if the segment {@code id}, whose state is {@code state}, must stay empty. */
   boolean refusesRecords(QuorumLogId id, ReplicaState state) {
-    if (state.position().end() > 0 || getUsedRatio() < 3.0 / 4) {
+    return refusesRecords(id, state, 0);
+  }
+
+  /** Like {@link #refusesRecords}, for a relay for which a reader waits. */
+  boolean refusesRelayedRecords(QuorumLogId id, ReplicaState state) {
+    return refusesRecords(id, state, RELAY_MARGIN_RATIO);
+  }
+
+  private boolean refusesRecords(QuorumLogId id, ReplicaState state, double marginRatio) {
+    if (state.position().end() > 0 || getUsedRatio() < 3.0 / 4 + marginRatio) {
       return false;
     }
     int otherCount = segmentCountsByName.getOrDefault(id.name(), 0) - countSegment(id, state);
-    boolean isRefused = otherCount >= (getUsedRatio() < 1 ? LONG_LOG_SEGMENT_COUNT : 1);
+    boolean isRefused =
+        otherCount >= (getUsedRatio() < 1 + marginRatio ? LONG_LOG_SEGMENT_COUNT : 1);
     if (isRefused) {
       LOGGER.warn(describeLimit("Refusing appends to logs with too many segments"));
     }

@@ -41,6 +41,7 @@ public final class ReplicaService {
   private final int partitionCount;
   private final FrameService frames;
   private final TailFetcher tailFetcher;
+  private final RelayLimit relayLimit;
 
   public ReplicaService(NodeContext context) {
     table = context.table();
@@ -49,6 +50,7 @@ public final class ReplicaService {
     metrics = context.metrics();
     loop = context.loop();
     tailFetcher = new TailFetcher(context);
+    relayLimit = new RelayLimit(loop, table.getLimit());
     partitionCount = table.getPartitions().size();
     frames = new FrameService(context, this::executeEntry);
   }
@@ -86,6 +88,9 @@ public final class ReplicaService {
         Append append = frame.expandEntry(entry, replica.getId());
         AppendResponse response =
             executeAppend(session, replica, append, admission, /* isLive= */ true);
+        if (response.result() == Result.FULL) {
+          relayLimit.recordWriterRefusal(replica);
+        }
         return response.result() == Result.OK ? null : response;
       }
     } catch (InvalidRequestException e) {
@@ -101,12 +106,15 @@ public final class ReplicaService {
     // The sender may conclude a commit from the response, so it must refuse whatever this node
     // does.
     table.raiseTombstoneGeneration(relay.tombstoneGeneration());
+    QuorumLogId id = relay.append().id();
+    Replica replica = table.findReplica(id);
+    boolean isNeeded = !relay.isOptional() || (replica != null && replica.isObserved());
     appendTail(
         session,
         requestId,
         relay.append(),
         relay.nodeId(),
-        relay.isOptional() && isFromWriter(relay.append()),
+        isFromWriter(relay.append()) && (!isNeeded || relayLimit.isExceeded(id, replica)),
         () ->
             relay.tombstoneGeneration() < table.getTombstoneGeneration()
                 ? Result.EXPIRED_GENERATION
@@ -121,7 +129,7 @@ public final class ReplicaService {
         requestId,
         marker,
         request.holderNodeId(),
-        /* isOptional= */ false,
+        /* isLive= */ false,
         () -> table.checkAdmission(marker.id(), marker.confirmedTombstoneGeneration()));
   }
 
@@ -134,7 +142,7 @@ public final class ReplicaService {
       long requestId,
       Append append,
       String holderNodeId,
-      boolean isOptional,
+      boolean isLive,
       Supplier<Result> admission) {
     Result result = admission.get();
     AppendResponse response =
@@ -143,9 +151,8 @@ public final class ReplicaService {
             result == Result.OK ? table.findReplica(append.id()) : null,
             append,
             result,
-            isOptional);
+            isLive);
     Replica replica = table.findReplica(append.id());
-    boolean isLive = isOptional && (replica == null || !replica.isObserved());
     if (response.result() != Result.GAP
         || append.records().count() > 0
         || (isLive
@@ -223,6 +230,9 @@ public final class ReplicaService {
       records = NO_RECORDS;
     }
     Replica replica = table.store(id, existing, previous, state, records);
+    if (replica != null) {
+      relayLimit.recordAppend(replica, isFull, records.getSizeBytes());
+    }
     ReplicaAudit.auditAppend(session, append, previous, state);
     metrics.recordAppend(records.count(), records.getSizeBytes());
     countRefusal(result);

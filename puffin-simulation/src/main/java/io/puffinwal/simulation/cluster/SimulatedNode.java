@@ -15,6 +15,7 @@ import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
 import io.puffinwal.server.session.SessionLimits;
+import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.oracle.DiskHistory;
 import io.puffinwal.simulation.oracle.Oracle;
 import io.puffinwal.simulation.oracle.RarePath;
@@ -230,9 +231,14 @@ public final class SimulatedNode {
   }
 
   void reloadRetentionLimits() {
+    setRetentionLimits(cluster.retentionLimits);
+  }
+
+  /** Replaces the limits of this node alone, until it restarts. */
+  public void setRetentionLimits(RetentionLimits limits) {
     Instance running = instance;
     if (running != null) {
-      running.process.execute(() -> running.node.setRetentionLimits(cluster.retentionLimits));
+      running.process.execute(() -> running.node.setRetentionLimits(limits));
     }
   }
 

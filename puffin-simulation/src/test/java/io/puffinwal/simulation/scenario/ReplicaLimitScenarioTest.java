@@ -11,9 +11,6 @@ import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Constant takeovers keep the replicas of a node within its limit. */
 @Tag("slow")
@@ -106,11 +103,7 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
     assertZoneBKeepsItsLimitDuringTakeovers();
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "A relay for a reader is exempt from the replica limit",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(2)
   void nodeWithASmallerHeapKeepsItsLimitWithATail() {
     startClusterWithLargerHeapInZoneA();
     startClient().tailRecords(log, 0);
