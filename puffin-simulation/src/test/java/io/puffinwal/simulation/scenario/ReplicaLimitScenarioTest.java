@@ -11,6 +11,9 @@ import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Constant takeovers keep the replicas of a node within its limit. */
 @Tag("slow")
@@ -111,6 +114,24 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
     assertZoneBKeepsItsLimitDuringTakeovers();
   }
 
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "The query needs a relay, which the only other reachable node refuses at its limit",
+      withExceptions = AssertionError.class)
+  void queryCompletesBesideANodeAtItsLimitWhileAZoneIsUnreachable() {
+    startClusterWithLargerHeapInZoneA();
+    startClient().tailRecords(log, 0);
+    takeOverWithoutTruncation();
+    SimulatedClient reader = startClient();
+    disconnect(reader, ZONE_C);
+
+    boolean isDone = scheduler.runUntil(reader.getRange(log)::isDone, Duration.ofSeconds(10));
+    takeOverAndTruncate();
+
+    assertThat(isDone).isTrue();
+  }
+
   private void startClusterWithLargerHeapInZoneA() {
     startCluster(
         createLargeSettings(1)
@@ -126,17 +147,25 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
   }
 
   private void assertZoneBKeepsItsLimitDuringTakeovers() {
+    takeOverWithoutTruncation();
+    long replicaCount = getVoter(ZONE_B).getGauges().replicaCount();
+    takeOverAndTruncate();
+
+    assertThat(replicaCount).isLessThanOrEqualTo(SMALL_HEAP_REPLICA_COUNT);
+  }
+
+  private void takeOverWithoutTruncation() {
     for (int count = 0; count < 3 * SMALL_HEAP_REPLICA_COUNT / 2; count++) {
       sendRecords(waitForValue(client.openWriter(log, 0)), 1);
       runMillis(2100);
     }
-    long replicaCount = getVoter(ZONE_B).getGauges().replicaCount();
-    // Truncation lets the final progress check append.
+  }
+
+  /** Lets the final progress check append. */
+  private void takeOverAndTruncate() {
     SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
     waitForValue(writer.truncateLog(writer.getCommittedEndSequence()));
     writer.close();
-
-    assertThat(replicaCount).isLessThanOrEqualTo(SMALL_HEAP_REPLICA_COUNT);
   }
 
   private void startLimitedCluster(Duration tombstoneGenerationInterval) {
