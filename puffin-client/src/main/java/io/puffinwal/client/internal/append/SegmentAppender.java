@@ -148,7 +148,7 @@ public final class SegmentAppender
           segment
               .scope()
               .fail(AppendCall.createFencedException(id, id.epoch(), response.promisedEpoch()));
-      case CONFLICT -> failWriter(SegmentRetry.describeConflict(id));
+      case CONFLICT -> failWriter(SegmentQuery.describeConflict(id));
       case EXPIRED_GENERATION -> {
         cluster.suspectStaleState();
         segment.lease().renew();

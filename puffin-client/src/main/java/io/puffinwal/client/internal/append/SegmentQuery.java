@@ -34,6 +34,11 @@ abstract class SegmentQuery extends QuorumCall<AppendResponse> {
     this.isDraining = isDraining;
   }
 
+  static String describeConflict(QuorumLogId id) {
+    return "A clone of this process has appended in the same epoch: log=%s epoch=%d. Open writers after a snapshot is restored."
+        .formatted(id.name(), id.epoch());
+  }
+
   /** Receives each current voter's latest response. */
   abstract void handleVotes(List<Vote<AppendResponse>> votes);
 
@@ -58,7 +63,7 @@ abstract class SegmentQuery extends QuorumCall<AppendResponse> {
         scope.fail(
             AppendCall.createFencedException(id, id.epoch(), vote.response().promisedEpoch()));
       } else if (vote.response().acknowledged().end() > sentEnd) {
-        scope.fail(new RequestRefusedException(SegmentRetry.describeConflict(id)));
+        scope.fail(new RequestRefusedException(describeConflict(id)));
       }
     }
     handleVotes(votes);

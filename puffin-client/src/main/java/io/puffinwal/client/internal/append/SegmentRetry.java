@@ -3,7 +3,6 @@ package io.puffinwal.client.internal.append;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.quorum.Vote;
-import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.runtime.Backoff;
@@ -36,11 +35,6 @@ final class SegmentRetry {
     this.segment = segment;
     this.requestSend = requestSend;
     committedEnd = segment.queue().getCommittedEnd();
-  }
-
-  static String describeConflict(QuorumLogId id) {
-    return "A clone of this process has appended in the same epoch: log=%s epoch=%d. Open writers after a snapshot is restored."
-        .formatted(id.name(), id.epoch());
   }
 
   boolean hasProgressed() {
