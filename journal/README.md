@@ -262,8 +262,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [large-record-repair](large-record-repair.md) | 2027-01-09 | Repair charges each response with its real size | Holds |
 | [relays-beyond-capacity](relays-beyond-capacity.md) | 2027-01-09 | A full node stores a relayed tail only for a reader, and does not let its writer continue | Superseded in part |
 | [relayed-records-never-acknowledged](relayed-records-never-acknowledged.md) | 2027-01-09 | Full nodes acknowledge relayed records, and the relay's sender refuses the next ones | Holds |
-| [reader-relays-exceed-capacity](reader-relays-exceed-capacity.md) | 2027-01-09 | A reader needs one window on a full node, but partitions, races and restarts add more | Open |
-| [reader-relays-exceed-replica-limit](reader-relays-exceed-replica-limit.md) | 2027-01-09 | A relay for a reader adds segments beyond a smaller heap's limit | Open |
+| [reader-relays-exceed-capacity](reader-relays-exceed-capacity.md) | 2027-01-09 | A writer waits until a quorum has space, and a full node bounds the relays for a writer that does not | Holds |
+| [reader-relays-exceed-replica-limit](reader-relays-exceed-replica-limit.md) | 2027-01-09 | A relay for a reader adds segments only up to 1/16 above a node's thresholds | Holds |
 | [uncommitted-records-in-limit](uncommitted-records-in-limit.md) | 2027-01-09 | Another zone's uncommitted records do not count toward a log's limit | Holds |
 | [returning-disk](returning-disk.md) | 2027-01-09 | A node asks the voters before it removes replicas | Holds |
 | [torn-zookeeper-transaction](torn-zookeeper-transaction.md) | 2027-01-09 | A ZooKeeper server drops a torn transaction at its start | Holds |

@@ -1,6 +1,6 @@
 # Relays for a reader exceed the replica limit
 
-**Open. Found by** the author (a model) of [relayed-records-never-acknowledged](relayed-records-never-acknowledged.md), by reading. Reproduced in the simulator, not on real processes.
+**Found by** the author (a model) of [relayed-records-never-acknowledged](relayed-records-never-acknowledged.md), by reading. Reproduced in the simulator, not on real processes.
 
 ## How it shows
 
@@ -13,12 +13,18 @@ By the code, only A's limit does, so a much smaller heap could be exhausted. No 
 Node A accepts a segment's first record, and relays it for the reader. Such a relay is exempt from `ReplicaLimit.refusesRecords`, and no relay passes `ReplicaLimit.findRefusal`.
 The segment then has a record at B and C, so they accept the writer's further records too.
 
-## Why it is not fixed
+## Fix
 
-The receiver cannot tell this record from one that a quorum has acknowledged, which a reader must receive ([reader-relays-exceed-capacity](reader-relays-exceed-capacity.md)).
-Refusing the relay, at any threshold, makes such a read wait while another zone is down. Node A would have to refuse the first record instead, but it learns of its peers' limits only from a relay's response, for one segment.
-Neither design was implemented. Refusing a relay that adds a replica while `ReplicaLimit.refusesCopies` holds would at least protect the heap, at the cost of that wait.
+A relay may give a segment its first record only up to 1/16 above the usage at which the node refuses the writer's. The margin covers a peer with the same heap that has just accepted the record.
+The highest threshold is 17/16 of the limit, so takeovers, which stop at 9/8, can still settle the tail and truncate.
+
+## Cost, which is an open bug
+
+The receiver cannot tell this record from one that a quorum has acknowledged ([reader-relays-exceed-capacity](reader-relays-exceed-capacity.md)). While the third zone is unreachable, a query therefore waits,
+until that zone returns, the usage falls or the log is taken over. Before the fix it was answered, but two zones could exhaust their heaps.
+
+No rule at the receiver avoids both, because each takeover brings another such record. Node A would have to refuse it, but learns of its peers' limits only from a relay's response, for one segment.
 
 ## Tests
 
-`ReplicaLimitScenarioTest.nodeWithASmallerHeapKeepsItsLimitWithATail` is expected to fail. `nodeWithASmallerHeapKeepsItsLimitWithoutAReader` passes.
+`ReplicaLimitScenarioTest.nodeWithASmallerHeapKeepsItsLimitWithATail` fails without the fix. `queryCompletesBesideANodeAtItsLimitWhileAZoneIsUnreachable` is expected to fail.

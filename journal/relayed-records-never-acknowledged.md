@@ -32,7 +32,7 @@ Rejected:
 - Appends that need the sender for their quorum resume up to 500 ms later. The general append path has three more field reads; the live path is unchanged.
 
 A reader's relay still gives a segment its first record on a node that limits the number of segments, as a takeover's recovery does. That needs a zone with a larger or emptier heap.
-The limit on all new segments does not bound it: see [reader-relays-exceed-replica-limit](reader-relays-exceed-replica-limit.md). The further windows are open too: [reader-relays-exceed-capacity](reader-relays-exceed-capacity.md).
+The limit on all new segments does not bound it: see [reader-relays-exceed-replica-limit](reader-relays-exceed-replica-limit.md). For the further windows, see [reader-relays-exceed-capacity](reader-relays-exceed-capacity.md).
 
 ## Tests
 
