@@ -22,6 +22,8 @@ Each node lists in `NodeCheck` the hosts of those clients that it has heard with
 and a voter of that partition has neither that host nor that id. The host alone would fail for ever behind an address translation, and the id alone for 30 s after every restart.
 A node that is near its connection limit, or has over 16,384 entries, is not judged, and neither is a node of 0.3.0. The `puffin` command of 0.3.0 ignores all of this.
 
+A first version began to record at `IdentifyClient`, and a real client of 0.3.0 passed 5 of 11 checks, because it binds its slots before that.
+
 That costs such a connection one read of the clock per message, and other connections two null checks. Health can wait up to 45 s for an idle writer of 0.3.0 to contact a new voter.
 A writer of 0.3.0 that has not appended yet shows only from its first lease renewal, within 30 s; until then no node can tell it from one that has been closed. Tests: `LegacyWriterLinksTest`, and the `DeclaresNothing` cases.
 

@@ -158,7 +158,9 @@ public final class SessionManager {
     int entryCount = 0;
     for (ServerSession session : sessions) {
       LegacyActivity activity = session.legacyActivity;
-      if (activity != null && (session.isPaused || activity.isResponsive(nowNanos))) {
+      if (activity != null
+          && !session.isPeer()
+          && (session.isPaused || activity.isResponsive(nowNanos))) {
         clients.add(new LegacyClient(session.getRemoteHost(), activity.listWriterIds(nowNanos)));
         entryCount += 1 + clients.getLast().writerIds().size();
         if (entryCount > MAX_LEGACY_ENTRY_COUNT) {
@@ -340,6 +342,11 @@ public final class SessionManager {
       } else {
         isAccepted = true;
         release = new Release(release.version(), hello.maxVersion());
+        // A client of 0.3.0 binds its slots before it identifies itself.
+        if (release.maxFeatureLevel() < Release.RELEASE_031_FEATURE_LEVEL
+            && rights.isAllowed(MessageType.Right.WRITE_ANY, null)) {
+          legacyActivity = new LegacyActivity(cluster.getState().partitions().size());
+        }
         trafficClass = hello.trafficClass();
         if (trafficClass == TrafficClass.BULK) {
           connection = account.offloadSocket();
@@ -356,10 +363,6 @@ public final class SessionManager {
         throw new InvalidRequestException("Client version does not match " + VERSION_PATTERN);
       }
       release = new Release(version, release.maxFeatureLevel());
-      if (release.maxFeatureLevel() < Release.RELEASE_031_FEATURE_LEVEL
-          && rights.isAllowed(MessageType.Right.WRITE_ANY, null)) {
-        legacyActivity = new LegacyActivity(cluster.getState().partitions().size());
-      }
     }
 
     private void refuse(Failure.Code code, String description) {

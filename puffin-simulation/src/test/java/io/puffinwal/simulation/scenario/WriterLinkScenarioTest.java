@@ -160,7 +160,8 @@ class WriterLinkScenarioTest extends Scenario {
     network = cluster.getNetwork();
     log = cluster.getOracle().getLog("ledger");
     waitUntil(cluster::hasAllVoters);
-    dropMessages(matchType(MessageType.DECLARE_LOAD));
+    // Its first requests also precede its identification.
+    dropMessages(matchType(MessageType.DECLARE_LOAD).or(matchType(MessageType.IDENTIFY_CLIENT)));
     return startWriterInRunningCluster(PlacementPolicy.AFFINITY);
   }
 
