@@ -375,7 +375,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [waiting-cases](waiting-cases.md) | 2027-01-09 | Four windows are shorter; the remaining waits follow from the fault model | Holds |
 | [overloaded-substitutions](overloaded-substitutions.md) | 2027-01-09 | In a small simulation, substitutions under overload do not outlast it | Holds |
 | [full-clusters](full-clusters.md) | 2027-01-09 | Partitions move by their measured sizes | Holds |
-| [writer-lacks-zone](writer-lacks-zone.md) | 2027-01-09 | Writers declare the voters that they cannot reach, and health fails | Holds; open for clients of 0.3.0 |
+| [writer-lacks-zone](writer-lacks-zone.md) | 2027-01-09 | Writers declare the voters that they cannot reach, and nodes compare the connections of older ones | Holds |
 | [full-voter-keeps-tombstones](full-voter-keeps-tombstones.md) | 2027-01-09 | Tombstones do not wait for replicas that exceed a voter's heap | Holds |
 | [health-under-load](health-under-load.md) | 2027-01-09 | A single missed record restarts no wait for synchronization | Holds |
 | [discarded-join-sources](discarded-join-sources.md) | 2027-01-09 | A join restarts at once if only silent sources are pending | Holds |
