@@ -4,11 +4,12 @@
 
 ## A writer of 0.3.0 lowered the oldest resolvable epoch: fixed
 
-**Cause.** When 0.3.0 forgets a range, it sets the oldest resolvable epoch to that range's successor, even if that is lower. After a truncation and 256 further ranges it forgot the import's, so the source's epochs resolved as absent.
+**Cause.** When 0.3.0 forgets a range, it sets the oldest resolvable epoch to that range's successor, even if that is lower. After a truncation and 256 further ranges it forgot the import's, so the source's epochs resolved as absent until it forgot the next one.
 
 **Fix (R13).** The open that ends a reservation removes all ranges, which are expired anyway. Every later range has a resolvable epoch, and 0.3.0 takes the maximum for archives.
 
-**Test.** `RestoredOutcomeScenarioTest.firstOrdinaryOpenRemovesTheRangesOfExpiredEpochs`.
+**Test.** `RestoredOutcomeScenarioTest.firstOrdinaryOpenRemovesTheRangesOfExpiredEpochs`. The cause is from reading 0.3.0. With its real nodes and client, 300 takeovers kept the source's epochs expired both with and without the fix.
+Without it they forgot no range, presumably because the import's had a retention of one day.
 
 **Cost.** `log describe` then omits the openings of the import and of earlier epochs.
 
