@@ -34,3 +34,11 @@ with a former address, with an alias and with the cluster id. The simulator give
 **Cost.** The first row. A state with former addresses has format 4, and a change of them is sent as a whole state instead of a delta. Aliases of nodes that are down delay a client's start by 0.5 s and their lookups.
 
 **Tests.** `ClusterIdentityTest`, `RetiredEndpointScenarioTest`, `FormerAddressesTest` and `ReplacementIT`.
+
+## Former addresses confirmed another cluster
+
+An independent tester (a model), operator part, listed three endpoints: one that staging had left, one that only production knew, and one that staging had taken over. With production down, the client wrote to staging.
+
+A former address now counts neither for nor against a cluster, and the client waits up to 0.5 s for its answer. So the other endpoints need a majority among themselves, which makes the first row above more frequent;
+the simulator's repair of endpoint lists follows the same rule. The test is `usesNoClusterThatOnlyAFormerAddressConfirms`.
+If the answering cluster has formerly used *every* unreachable endpoint, the two executions are again indistinguishable, and `usesNoOtherClusterThatHasFormerlyUsedAllUnreachableEndpoints` is expected to fail.

@@ -124,6 +124,37 @@ final class ClusterIdentityTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A reused address cannot be distinguished from a retired one while it is unreachable",
+      withExceptions = AssertionError.class)
+  void usesNoOtherClusterThatHasFormerlyUsedAllUnreachableEndpoints() throws IOException {
+    try (Socket socket = bindRefusingSocket()) {
+      otherCluster.changeState(
+          state -> state.addFormerAddress("127.0.0.1:" + socket.getLocalPort()));
+      try (PuffinClient client = createBuilder(socket, otherCluster.getAddress("a")).build()) {
+        assertThat(client.openWriter("log").handle((writer, failure) -> failure).join())
+            .isNotNull();
+      }
+    }
+  }
+
+  @Test
+  void usesNoClusterThatOnlyAFormerAddressConfirms() throws IOException {
+    try (Socket former = bindRefusingSocket();
+        Socket unknown = bindRefusingSocket()) {
+      String formerAddress = "127.0.0.1:" + former.getLocalPort();
+      otherCluster.changeState(state -> state.addFormerAddress(formerAddress));
+      try (PuffinClient client =
+          createBuilder(unknown, formerAddress + "," + otherCluster.getAddress("a"))
+              .setOperationTimeout(Duration.ofSeconds(3))
+              .build()) {
+        assertThatThrownBy(client.openWriter("log")::join)
+            .hasCauseInstanceOf(UnavailableException.class);
+      }
+    }
+  }
+
+  @Test
   void connectsIfTheOtherEndpointsAreRetiredAndOnePerZoneRemains() throws IOException {
     assertThat(openWithThreeUnreachableEndpoints(cluster)).isTrue();
   }

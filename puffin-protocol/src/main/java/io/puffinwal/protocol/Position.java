@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public record Position(long epoch, long end, long truncationIndex) implements Comparable<Position> {
   public static final long NO_TRUNCATION = Long.MIN_VALUE;
 
+  /** The truncation index of an ownership check. It precedes every record of the log. */
+  public static final long OWNERSHIP_CHECK = -4 * Limits.MAX_RECORD_COUNT;
+
   /** The empty prefix. */
   public static final Position ZERO = new Position(0, 0);
 

@@ -95,6 +95,25 @@ final class TransactionLogRepair {
         LOGGER.warn("Deleted transaction log {}, which contained no transaction", scan.log);
       }
     }
+    if (snapshotZxid != NO_ZXID) {
+      renameSkippedSnapshots(snapshots, snapshotZxid);
+    }
+  }
+
+  /**
+   * Follows the repair of the logs. A skipped snapshot would indicate a gap at every later start,
+   * and ZooKeeper's purge would keep it instead of an intact one.
+   */
+  private static void renameSkippedSnapshots(FileSnap snapshots, long loadedZxid)
+      throws IOException {
+    for (File snapshot : snapshots.findNRecentSnapshots(Integer.MAX_VALUE)) {
+      if (Util.getZxidFromName(snapshot.getName(), FileSnap.SNAPSHOT_FILE_PREFIX) > loadedZxid) {
+        Path target = snapshot.toPath().resolveSibling("torn-" + snapshot.getName());
+        Files.move(snapshot.toPath(), target, StandardCopyOption.ATOMIC_MOVE);
+        FileDisk.syncDirectory(target.resolveSibling("."));
+        LOGGER.warn("Renamed torn or damaged snapshot {} to {}", snapshot, target);
+      }
+    }
   }
 
   /** Returns the logs that the server reads after loading {@code snapshotZxid}, oldest first. */

@@ -140,6 +140,22 @@ class TransactionLogRepairTest {
   }
 
   @Test
+  void keepsTheEpochThatFollowsTheRepairOfADamagedSnapshot() throws IOException {
+    writeSnapshot(ZXID);
+    Path snapshot = writeSnapshot(0x20);
+    byte[] contents = Files.readAllBytes(snapshot);
+    contents[Integer.BYTES] ^= 1;
+    Files.write(snapshot, contents);
+    TransactionLogRepair.repairLogs(directory);
+    writeLargeTransactions(NEXT_EPOCH_ZXID, 1);
+
+    TransactionLogRepair.repairLogs(directory);
+
+    assertThat(readZxids()).containsExactly(ZXID, NEXT_EPOCH_ZXID);
+    assertThat(directory.resolve("torn-snapshot.20")).hasBinaryContent(contents);
+  }
+
+  @Test
   void dropsTheNextEpochAfterATornLogThatNoSnapshotCovers() throws IOException {
     writeSnapshot(ZXID);
     erasePage(writeLargeTransactions(0x10, 2), 3);

@@ -28,10 +28,11 @@ import java.util.stream.Collectors;
  * node is reachable. Asks one more endpoint after each failure and at each tick. Not thread-safe.
  *
  * <p>While the cluster id is unknown, it asks all endpoints at once and refuses if two belong to
- * different clusters. An endpoint confirms a state if it has sent one, or is a current or former
- * node address in it, or resolves like a current one. A majority suffices after a brief wait for
- * the others. Once all others have failed, one endpoint per zone suffices too, because a list may
- * keep addresses that the state has not recorded. See journal/unconfirmed-cluster.md.
+ * different clusters. An endpoint confirms a state if it has sent one, or is a current node address
+ * in it, or resolves like one. A former address counts neither way, because another cluster may
+ * have reused it. A majority suffices after a brief wait for the others. Once all others have
+ * failed, one endpoint per zone suffices too, because a list may keep addresses that the state has
+ * not recorded. See journal/unconfirmed-cluster.md.
  */
 public final class EndpointProbe {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -157,15 +158,14 @@ public final class EndpointProbe {
       onRefusal.accept(new Failure(Failure.Code.WRONG_IDENTITY, describeDisagreement()));
       return;
     }
-    List<NodeChannel> unconfirmed = listUnconfirmedChannels();
-    boolean hasMajority = 2 * unconfirmed.size() < channels.size();
-    boolean haveAllFailed = failures.keySet().containsAll(unconfirmed);
+    List<NodeChannel> unidentified = listUnidentifiedChannels();
+    int confirmedCount = channels.size() - unidentified.size();
+    boolean hasMajority = confirmedCount > listUnconfirmedChannels().size();
+    boolean haveAllFailed = failures.keySet().containsAll(unidentified);
     boolean hasWaited = ticksSinceFirstState >= CONFIRMATION_WAIT_TICKS;
     // The wait exceeds a channel's backoff, so each failed endpoint has been tried again.
     boolean hasCompleteList =
-        hasWaited
-            && haveAllFailed
-            && channels.size() - unconfirmed.size() >= getNewestState().zones().size();
+        hasWaited && haveAllFailed && confirmedCount >= getNewestState().zones().size();
     if (isClusterKnown || hasCompleteList || (hasMajority && (hasWaited || haveAllFailed))) {
       onState.accept(getNewestState());
     }
@@ -193,10 +193,16 @@ public final class EndpointProbe {
   }
 
   private List<NodeChannel> listUnconfirmedChannels() {
-    List<String> knownAddresses = new ArrayList<>(listNodeAddresses());
+    return listUnidentifiedChannels().stream()
+        .filter(channel -> !getNewestState().formerAddresses().contains(channel.getAddress()))
+        .toList();
+  }
+
+  /** Returns the endpoints that have not answered and lead to no current node. */
+  private List<NodeChannel> listUnidentifiedChannels() {
+    List<String> knownAddresses = listNodeAddresses();
     List<InetSocketAddress> nodeSockets =
         knownAddresses.stream().flatMap(address -> getResolution(address).stream()).toList();
-    knownAddresses.addAll(getNewestState().formerAddresses());
     return channels.stream()
         .filter(channel -> !states.containsKey(channel))
         .filter(channel -> !knownAddresses.contains(channel.getAddress()))

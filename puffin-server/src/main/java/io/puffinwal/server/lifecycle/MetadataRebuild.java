@@ -353,6 +353,11 @@ public final class MetadataRebuild {
       return List.of();
     }
     if (clusterId != null && !clusterId.equals(metadata.clusterId())) {
+      if (!endpoints.contains(address)) {
+        // A node's copy of the state names an address that has been reused.
+        failureByAddress.put(address, "it belongs to cluster " + metadata.clusterId());
+        return List.of();
+      }
       throw new ClusterOperationException(
           "The node at %s belongs to cluster %s, but others belong to cluster %s. Check the endpoints."
               .formatted(address, metadata.clusterId(), clusterId));

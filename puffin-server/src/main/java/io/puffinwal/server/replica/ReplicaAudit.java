@@ -33,8 +33,8 @@ final class ReplicaAudit {
           && !session.isPeer()) {
         recordEvent(session, "delete", Result.OK, id, append.epoch());
       }
-    } else if (previous.position().truncationIndex() == Position.NO_TRUNCATION
-        && state.position().truncationIndex() != Position.NO_TRUNCATION
+    } else if (previous.position().truncationIndex() <= Position.OWNERSHIP_CHECK
+        && state.position().truncationIndex() > Position.OWNERSHIP_CHECK
         && append.epoch() == id.epoch()
         && !session.isPeer()) {
       recordEvent(session, "truncate", Result.OK, id, append.epoch());

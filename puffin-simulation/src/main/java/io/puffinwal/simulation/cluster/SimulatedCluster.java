@@ -196,8 +196,8 @@ public final class SimulatedCluster {
   /**
    * Points an endpoint of {@code client} at a running node, but only if every node has left both
    * its endpoints and the addresses in {@code knownState}. No client could find the cluster then. A
-   * client without a state also needs one live endpoint per zone, or a majority of endpoints that
-   * the cluster has recorded, which it does not below feature level 5 or in a metadata rollback.
+   * client without a state also needs one live endpoint per zone, or more live endpoints than
+   * retired ones that the cluster has not recorded, as below feature level 5 or in a rollback.
    */
   public void restoreEndpoint(SimulatedClient client, @Nullable ClusterState knownState) {
     List<String> endpoints =
@@ -220,9 +220,10 @@ public final class SimulatedCluster {
       List<String> unknownEndpoints = new ArrayList<>(endpoints);
       unknownEndpoints.removeAll(repairedEndpoints);
       unknownEndpoints.removeAll(liveAddresses);
+      int confirmedCount = endpoints.size() - unknownEndpoints.size();
       unknownEndpoints.removeAll(metadataHistory.listRetiredAddresses());
       unknownEndpoints.removeAll(getState().formerAddresses());
-      while (2 * unknownEndpoints.size() >= endpoints.size()) {
+      for (; unknownEndpoints.size() >= confirmedCount; confirmedCount++) {
         repairedEndpoints.add(unknownEndpoints.removeFirst());
       }
     }

@@ -173,7 +173,8 @@ final class TruncationWriter {
 
     Attempt(OpenSegment target) {
       this.target = target;
-      index = point - target.startSequence();
+      boolean isOwnershipCheck = !removesRecords && point == committedPoint;
+      index = isOwnershipCheck ? Position.OWNERSHIP_CHECK : point - target.startSequence();
     }
 
     void handleFrameOutcome(boolean isCommitted) {
