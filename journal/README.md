@@ -402,5 +402,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [node-command-messages](node-command-messages.md) | 2027-01-09 | A drain names the nodes that it waits for; an unknown node remains an error | Holds |
 | [incomplete-node-check](incomplete-node-check.md) | 2027-01-09 | `node check` and a start share their checks | Holds |
 | [moving-logs-in-a-memory-test](moving-logs-in-a-memory-test.md) | 2027-01-09 | A test waited for records that a moving log does not send | Holds |
+| [ownership-check-audited](ownership-check-audited.md) | 2027-01-09 | An ownership check has its own truncation index | Holds |
+| [reused-address-blocks-rebuild](reused-address-blocks-rebuild.md) | 2027-01-09 | Another cluster's node counts as unreachable | Holds |
+| [damaged-snapshot-repeats-rollback](damaged-snapshot-repeats-rollback.md) | 2027-01-09 | The repair renames skipped snapshots | Holds |
 | [outlived-certificates](outlived-certificates.md) | 2027-01-09 | Connections end with their certificates, and metrics need a rule | Holds |
 | [outlived-zookeeper-certificates](outlived-zookeeper-certificates.md) | 2027-01-09 | Connections to ZooKeeper end with their certificates | Holds |
