@@ -161,7 +161,8 @@ public record Membership(
 
   /**
    * R21: returns true if the zone is vacant and its target node may join at this generation. The
-   * target set must name that node, the voters, and all nodes of the other vacant zones.
+   * target set must name that node, the voters, and all nodes of the other vacant zones. See also
+   * {@link #mustExcludeLostMember}.
    */
   public boolean canJoin(int zoneIndex) {
     Member member = members.get(zoneIndex);
@@ -174,8 +175,26 @@ public record Membership(
                 entry.zoneIndex() == zoneIndex
                     ? entry.nodeId().equals(member.targetNodeId())
                     : isVoter(entry) || !members.get(entry.zoneIndex()).isVoter());
+    long excludedMask =
+        mustExcludeLostMember(zoneIndex)
+            ? commitSet.selectEntries(entry -> entry.nodeId().equals(member.nodeId()))
+            : 0;
     return commitSet.containsNode(member.targetNodeId())
-        && (requiredMask & ~commitSet.getTargetMask()) == 0;
+        && (requiredMask & ~commitSet.getTargetMask()) == 0
+        && (excludedMask & commitSet.getTargetMask()) == 0;
+  }
+
+  /**
+   * R20: returns true if the zone's substitute may join only with a target set that omits the
+   * zone's lost member. Only the {@link Member} records the loss, and the join replaces it. Until a
+   * quorum votes, later joins would then wait for that node.
+   */
+  public boolean mustExcludeLostMember(int zoneIndex) {
+    Member member = members.get(zoneIndex);
+    return member.isLost()
+        && !member.nodeId().equals(member.targetNodeId())
+        && commitSet.containsNode(member.nodeId())
+        && countVoters() + 1 < getQuorumSize();
   }
 
   /**

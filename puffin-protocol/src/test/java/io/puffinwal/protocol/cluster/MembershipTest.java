@@ -111,6 +111,17 @@ class MembershipTest {
   }
 
   @Test
+  void letsASubstituteRetainALostMemberOnlyIfItCompletesAQuorum() {
+    Membership vacant = FULL.markLost(0).removeVoter(0, "a2").markRestarted(1).markRestarted(2);
+    Membership retaining = vacant.proposeSet(createSet("a1", "a2", "b1", "c1"));
+
+    assertThat(retaining.canJoin(0)).isFalse();
+    assertThat(retaining.canJoin(1)).isTrue();
+    assertThat(retaining.completeJoin(1).canJoin(0)).isTrue();
+    assertThat(vacant.proposeSet(createSet("a2", "b1", "c1")).canJoin(0)).isTrue();
+  }
+
+  @Test
   void mergesPendingSetsBeyondTheLimitIntoAStricterOne() {
     Membership membership = FULL.removeVoter(0, "a2").removeVoter(1, "b2");
     for (String nodeIds : List.of("a1 b2", "a2 b1", "a2 b2", "a3 b1", "a3 b2")) {

@@ -72,10 +72,23 @@ public final class CommitSetPlanner {
     if (!isAwaitingTarget) {
       return planBarrier(partition, membership);
     }
-    return joiningZones.stream().allMatch(membership::canJoin)
+    List<Integer> nextZones = selectNextJoins(membership, joiningZones);
+    return nextZones.stream().allMatch(membership::canJoin)
             || !membership.hasSufficientSources(this::isAnswering)
         ? membership
-        : membership.proposeSet(selectJoinSet(partition, membership, joiningZones));
+        : membership.proposeSet(selectJoinSet(partition, membership, nextZones));
+  }
+
+  /**
+   * A set for several joins retains every lost member, so a substitute that must exclude one joins
+   * after the other zones, or alone.
+   */
+  private static List<Integer> selectNextJoins(Membership membership, List<Integer> joiningZones) {
+    List<Integer> concurrentZones =
+        joiningZones.stream()
+            .filter(zoneIndex -> !membership.mustExcludeLostMember(zoneIndex))
+            .toList();
+    return concurrentZones.isEmpty() ? joiningZones.stream().limit(1).toList() : concurrentZones;
   }
 
   private static boolean isSettled(Membership membership) {

@@ -1,0 +1,76 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.TrustDisks;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
+
+/** R20: the joins after {@code trust-disks} has marked the missing voter of zone A as lost. */
+@Tag("slow")
+class LostMemberScenarioTest extends Scenario {
+  private static final int RECORD_COUNT = 3;
+
+  private SimulatedWriter writer;
+
+  @RepeatedTest(SEED_COUNT)
+  void partitionResumesAlthoughTheSubstituteCouldJoinFirst() {
+    SimulatedNode missing = restartClusterWithoutVoterOfZoneA();
+    Runnable resumeJoins = suspendJoins(ZONE_B, ZONE_C);
+
+    trustRunningNodes(missing);
+    runMillis(15_000);
+    resumeJoins.run();
+
+    waitUntil(() -> cluster.getState().getMembership(0).countVoters() == 3);
+    waitUntil(() -> !cluster.getState().getMembership(0).commitSet().containsNode(missing.getId()));
+    commitRecords(writer, RECORD_COUNT);
+    assertThat(replayLog()).isEqualTo(2 * RECORD_COUNT);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void substituteCompletesAQuorumWhileZoneCCannotJoin() {
+    SimulatedNode missing = restartClusterWithoutVoterOfZoneA();
+    suspendJoins(ZONE_C);
+
+    trustRunningNodes(missing);
+
+    commitRecords(writer, RECORD_COUNT);
+    assertThat(getMember(ZONE_C).isVoter()).isFalse();
+  }
+
+  /** Returns the node that stays down. */
+  private SimulatedNode restartClusterWithoutVoterOfZoneA() {
+    startCluster(2);
+    writer = openWriter();
+    commitRecords(writer, RECORD_COUNT);
+    SimulatedNode missing = getVoter(ZONE_A);
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+    cluster.listNodes().stream().filter(node -> node != missing).forEach(SimulatedNode::start);
+    runMillis(15_000);
+    assertThat(cluster.getOperator().findHealthProblem()).contains("SOURCE_MISSING");
+    return missing;
+  }
+
+  /** Drops the reads of the zones' joiners until the returned task runs. */
+  private Runnable suspendJoins(int... zoneIndexes) {
+    return dropMessages(
+        matchType(MessageType.JOIN_READ)
+            .and(
+                delivery ->
+                    IntStream.of(zoneIndexes)
+                        .anyMatch(index -> index == delivery.sender().getHost().zoneIndex())));
+  }
+
+  private void trustRunningNodes(SimulatedNode missing) {
+    List<String> trustedIds =
+        cluster.listNodes().stream().filter(SimulatedNode::isUp).map(SimulatedNode::getId).toList();
+    var request = new TrustDisks(trustedIds, List.of(missing.getId()), List.of(), false);
+    cluster.getOperator().createAdminClient().trustDisks(request, _ -> {}, _ -> {});
+  }
+}
