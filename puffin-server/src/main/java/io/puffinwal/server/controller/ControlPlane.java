@@ -5,7 +5,6 @@ import io.puffinwal.protocol.message.GetNodeReport;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ProbeNode;
-import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.admin.ChangeNodeHandler;
@@ -63,7 +62,7 @@ public final class ControlPlane {
             session.respond(requestId, reporter.createReport(controller.isActive(), isHeartbeat));
           } else {
             peers
-                .getChannel(probe.nodeId(), TrafficClass.CONTROL)
+                .getChannel(probe.nodeId(), session.getTrafficClass())
                 .request(
                     wrapped == null ? new GetNodeReport() : wrapped,
                     wrapped == null ? RELAY_TIMEOUT : NodePool.PEER_REQUEST_TIMEOUT,

@@ -15,10 +15,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a node of a third zone that forwards a join's reads while the link to their source is down.
- * The controller reaches such a source, so no barrier excludes it. Not thread-safe.
+ * Finds a node of a third zone that forwards the requests of joins and repair while the link to
+ * their source is down. The controller reaches such a source, so it stays a voter and no barrier
+ * excludes it. Not thread-safe.
  */
-final class SourceRouter {
+public final class SourceRouter {
   /** The delay before the first probe through a forwarder, and between later ones. */
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
 
@@ -37,7 +38,7 @@ final class SourceRouter {
   private final NodeContext context;
   private final Map<String, Route> routeBySourceId = new HashMap<>();
 
-  SourceRouter(NodeContext context) {
+  public SourceRouter(NodeContext context) {
     this.context = context;
   }
 
@@ -59,7 +60,7 @@ final class SourceRouter {
   }
 
   /** Returns the node that is to receive a request for the source: itself, or a forwarder. */
-  String selectRecipient(String sourceId) {
+  public String selectRecipient(String sourceId) {
     Route route = isReachable(sourceId) ? routeBySourceId.get(sourceId) : null;
     return route == null || route.forwarderId == null ? sourceId : route.forwarderId;
   }

@@ -39,13 +39,15 @@ final class AntiEntropy {
 
   private final NodeContext context;
   private final OrphanCollector orphanCollector;
+  private final VoterRequests voterRequests;
   private final List<PartitionSynchronizer> synchronizers = new ArrayList<>();
   private final Map<String, PeerSynchronizer> peers = new LinkedHashMap<>();
   private final BitSet synchronizedPartitions = new BitSet();
   private long round;
 
-  AntiEntropy(NodeContext context, OrphanCollector orphanCollector) {
+  AntiEntropy(NodeContext context, OrphanCollector orphanCollector, VoterRequests voterRequests) {
     this.orphanCollector = orphanCollector;
+    this.voterRequests = voterRequests;
     this.context = context;
     for (Partition partition : context.table().getPartitions()) {
       synchronizers.add(new PartitionSynchronizer(context, partition));
@@ -108,7 +110,8 @@ final class AntiEntropy {
   private PeerSynchronizer getPeer(VoterComparison comparison) {
     return peers.computeIfAbsent(
         comparison.getMember().nodeId(),
-        nodeId -> new PeerSynchronizer(context, nodeId, () -> round, this::updateStatus));
+        nodeId ->
+            new PeerSynchronizer(context, voterRequests, nodeId, () -> round, this::updateStatus));
   }
 
   private void updateStatus(Partition partition) {

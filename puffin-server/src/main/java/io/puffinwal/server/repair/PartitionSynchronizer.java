@@ -65,7 +65,7 @@ final class PartitionSynchronizer {
    */
   boolean areVotersSynchronized(long round) {
     for (VoterComparison comparison : comparisons) {
-      if (!comparison.isSynchronized(round)) {
+      if (!comparison.hasChangesBefore(round)) {
         return false;
       }
     }

@@ -7,11 +7,9 @@ import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Synchronize;
 import io.puffinwal.protocol.message.SynchronizeResponse;
-import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
-import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import java.nio.ByteBuffer;
@@ -37,6 +35,7 @@ final class PeerSynchronizer {
   private static final int PAGE_PERMIT_COUNT = 8;
 
   private final NodeContext context;
+  private final VoterRequests voterRequests;
   private final String nodeId;
   private final LongSupplier round;
   private final Consumer<Partition> onProgress;
@@ -50,8 +49,13 @@ final class PeerSynchronizer {
 
   /** {@code onProgress} receives each partition whose synchronization status may have changed. */
   PeerSynchronizer(
-      NodeContext context, String nodeId, LongSupplier round, Consumer<Partition> onProgress) {
+      NodeContext context,
+      VoterRequests voterRequests,
+      String nodeId,
+      LongSupplier round,
+      Consumer<Partition> onProgress) {
     this.context = context;
+    this.voterRequests = voterRequests;
     this.nodeId = nodeId;
     this.round = round;
     this.onProgress = onProgress;
@@ -68,14 +72,17 @@ final class PeerSynchronizer {
    * bounds the cost per round, however many logs change.
    */
   void startPass() {
-    NodeChannel channel = context.peers().getChannel(nodeId, TrafficClass.BULK);
-    channel.connect();
-    if (!channel.isResponsive()) {
+    if (!voterRequests.isDirectlyReachable(nodeId)) {
+      // Writers may not reach the voter either, so health fails even while a forwarder answers.
       for (VoterComparison comparison : comparisons) {
         comparison.markSuspect(round.getAsLong());
         onProgress.accept(comparison.getPartition());
       }
-    } else if (!isComparing && round.getAsLong() >= nextPassRound) {
+      if (!voterRequests.isForwarded(nodeId)) {
+        return;
+      }
+    }
+    if (!isComparing && round.getAsLong() >= nextPassRound) {
       isComparing = true;
       comparisons.forEach(VoterComparison::startPass);
       comparisons.forEach(this::queueStates);
@@ -122,9 +129,8 @@ final class PeerSynchronizer {
         finishPass();
       } else {
         pageCount++;
-        context.requestPeer(
+        voterRequests.sendRequest(
             nodeId,
-            TrafficClass.BULK,
             new CompareDigests(sections),
             response -> handleResponse(senders, sections, response, 0));
       }
@@ -208,9 +214,8 @@ final class PeerSynchronizer {
         entryBytes += page.getLast().state().getVariableSizeBytes();
       }
       int partition = comparison.getPartition().getIndex();
-      context.requestPeer(
+      voterRequests.sendRequest(
           nodeId,
-          TrafficClass.BULK,
           new Synchronize(partition, context.table().getTombstoneGeneration(), page),
           this::handleResponse);
     }

@@ -34,11 +34,12 @@ public final class RepairService {
     this.settings = settings;
     tailCompleter = new TailCompleter(context, settings.recoveryDelay());
     orphanCollector = new OrphanCollector(context);
-    antiEntropy = new AntiEntropy(context, orphanCollector);
+    var voterRequests = new VoterRequests(context);
+    antiEntropy = new AntiEntropy(context, orphanCollector, voterRequests);
     List<PartitionSynchronizer> synchronizers = antiEntropy.getSynchronizers();
     backfiller = new Backfiller(context, settings, synchronizers);
     historyReleaser = new HistoryReleaser(context);
-    tombstoneCollector = new TombstoneCollector(context, antiEntropy);
+    tombstoneCollector = new TombstoneCollector(context, antiEntropy, voterRequests);
 
     sliceCount = Math.min(MAX_SLICE_COUNT, synchronizers.size());
   }

@@ -41,6 +41,7 @@ final class TombstoneCollector {
   private final NodeContext context;
   private final ReplicaTable table;
   private final AntiEntropy antiEntropy;
+  private final VoterRequests voterRequests;
   private final ArrayDeque<Arrivals> unstampedArrivals = new ArrayDeque<>();
   private final NavigableMap<Long, Batch> batchesByStamp = new TreeMap<>();
 
@@ -62,9 +63,10 @@ final class TombstoneCollector {
   /** A tombstone generation that the metadata store itself has reached, not only a peer. */
   private long verifiedTombstoneGeneration;
 
-  TombstoneCollector(NodeContext context, AntiEntropy antiEntropy) {
+  TombstoneCollector(NodeContext context, AntiEntropy antiEntropy, VoterRequests voterRequests) {
     this.context = context;
     this.antiEntropy = antiEntropy;
+    this.voterRequests = voterRequests;
     table = context.table();
   }
 
@@ -180,7 +182,8 @@ final class TombstoneCollector {
             unstampedArrivals.addAll(waiting);
             scheduleSteps();
           };
-      new TombstoneGenerationQuery(context, partition, tombstone.getId().name(), onComplete)
+      new TombstoneGenerationQuery(
+              context, voterRequests, partition, tombstone.getId().name(), onComplete)
           .sendRequests();
     }
     return true;

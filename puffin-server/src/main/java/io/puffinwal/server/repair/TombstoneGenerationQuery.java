@@ -7,7 +7,6 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.StatusResponse;
-import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.server.replica.NodeContext;
 import java.time.Duration;
 
@@ -21,14 +20,21 @@ final class TombstoneGenerationQuery {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final NodeContext context;
+  private final VoterRequests voterRequests;
   private final GetStatus request;
   private final Runnable onComplete;
   private int pendingCount;
   private int answeredZoneMask;
 
   /** Any segment id yields the generation, so {@code name} need not belong to {@code partition}. */
-  TombstoneGenerationQuery(NodeContext context, int partition, LogName name, Runnable onComplete) {
+  TombstoneGenerationQuery(
+      NodeContext context,
+      VoterRequests voterRequests,
+      int partition,
+      LogName name,
+      Runnable onComplete) {
     this.context = context;
+    this.voterRequests = voterRequests;
     this.onComplete = onComplete;
     request = new GetStatus(new QuorumLogId(name, partition, 1, 0), Long.MAX_VALUE);
   }
@@ -50,11 +56,8 @@ final class TombstoneGenerationQuery {
         answeredZoneMask |= 1 << zoneIndex;
       } else if (member.isVoter() || !hasQuorum) {
         pendingCount++;
-        context.requestPeer(
-            member.nodeId(),
-            TrafficClass.BULK,
-            request,
-            response -> handleResponse(membership, zoneIndex, response));
+        voterRequests.sendRequest(
+            member.nodeId(), request, response -> handleResponse(membership, zoneIndex, response));
       }
     }
     finishStep(membership);

@@ -143,15 +143,15 @@ final class VoterComparison {
 
   /** Returns true if the voter is synchronized, and has every replica that it once refused. */
   boolean hasAllReplicas() {
-    return isSynchronized(refusalEndRound);
+    return !hasIncompleteBucket && hasChangesBefore(Math.max(refusalEndRound, requiredRound));
   }
 
   /**
-   * Returns true if the voter has the changes before {@code round}, and all that it missed, except
-   * for replicas that exceed its heap. Waiting for those would keep this node's tombstones.
+   * Returns true if the voter has the states from before {@code round}. It may lack records, and
+   * replicas that exceed its heap. Waiting for those would keep this node's tombstones.
    */
-  boolean isSynchronized(long round) {
-    return !hasIncompleteBucket && deliveredRound >= Math.max(round, requiredRound);
+  boolean hasChangesBefore(long round) {
+    return deliveredRound >= round;
   }
 
   void markSuspect(long round) {

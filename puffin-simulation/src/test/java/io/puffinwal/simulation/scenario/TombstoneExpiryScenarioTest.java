@@ -3,10 +3,13 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.util.Set;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -81,6 +84,76 @@ class TombstoneExpiryScenarioTest extends Scenario {
 
     assertThat(cluster.getState().tombstoneGeneration())
         .isGreaterThanOrEqualTo(rebuiltGeneration + 2);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void tombstoneExpiresAcrossAFailedLinkAndPausedWriterStaysFenced() {
+    startCluster(1);
+    SimulatedWriter pausedWriter = openWriter();
+    AppendHistory append = commitRecords(pausedWriter, 1).getFirst();
+    pausedWriter.getClient().getProcess().pause();
+    disconnectVotersOfZonesAAndB();
+
+    takeOverAndTruncate(startClient());
+    waitUntil(
+        () -> cluster.listNodes().stream().allMatch(node -> findReplica(node, append) == null));
+
+    assertThat(cluster.getOperator().findHealthProblem()).contains("NOT_SYNCHRONIZED");
+    pausedWriter.getClient().getProcess().resume();
+    AppendHistory lateAppend = pausedWriter.appendRecord(100);
+    waitUntil(() -> pausedWriter.getPendingCount() == 0);
+    assertThat(lateAppend == null || !lateAppend.isAcknowledged()).isTrue();
+  }
+
+  /**
+   * A client in zone A does not reach zone B either, whose voter therefore keeps lacking records.
+   */
+  @RepeatedTest(SEED_COUNT)
+  void tombstoneExpiresWhileAWriterAppendsWithoutZoneB() {
+    startCluster(1);
+    AppendHistory append = commitRecords(openWriter(), 1).getFirst();
+    SimulatedClient client = startClient();
+    disconnectVotersOfZonesAAndB();
+    disconnect(client, ZONE_B);
+
+    SimulatedWriter writer = takeOverAndTruncate(client);
+    // Six tombstone generations.
+    for (int round = 0; round < 300; round++) {
+      commitRecords(writer, 1);
+      runMillis(200);
+    }
+
+    assertThat(cluster.listNodes()).allMatch(node -> findReplica(node, append) == null);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void tombstoneStaysWhileAForwardedGenerationQueryIsUnanswered() {
+    startCluster(1);
+    AppendHistory append = commitRecords(openWriter(), 1).getFirst();
+    disconnectVotersOfZonesAAndB();
+    Runnable resumeQueries =
+        dropMessages(matchType(MessageType.GET_STATUS).and(matchReceiverZones(ZONE_B)));
+
+    takeOverAndTruncate(startClient());
+    runMillis(60_000);
+    assertThat(findReplica(getVoter(ZONE_A), append).getState().isDeleted()).isTrue();
+
+    resumeQueries.run();
+    waitUntil(() -> findReplica(getVoter(ZONE_A), append) == null);
+  }
+
+  private void disconnectVotersOfZonesAAndB() {
+    Set<Host> hosts = Set.of(getVoter(ZONE_A).getHost(), getVoter(ZONE_B).getHost());
+    network.addPartition(
+        (source, destination) -> hosts.contains(source) && hosts.contains(destination));
+  }
+
+  /** Deletes the segments of all earlier writers. */
+  private SimulatedWriter takeOverAndTruncate(SimulatedClient client) {
+    SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
+    commitRecords(writer, 1);
+    waitForValue(writer.truncateLog(writer.getCommittedEndSequence()));
+    return writer;
   }
 
   private static long countTombstones(SimulatedNode node) {
