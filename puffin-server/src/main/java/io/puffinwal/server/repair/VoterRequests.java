@@ -6,6 +6,9 @@ import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.join.SourceRouter;
 import io.puffinwal.server.replica.NodeContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -13,8 +16,12 @@ import java.util.function.Consumer;
  * voter is down. Each response comes from that voter and follows the request. Not thread-safe.
  */
 final class VoterRequests {
+  /** The controller removes a failed voter earlier, so its failure causes no probes from here. */
+  private static final Duration FORWARDING_DELAY = Duration.ofSeconds(5);
+
   private final NodeContext context;
   private final SourceRouter router;
+  private final Map<String, Long> silenceStartNanosByNodeId = new HashMap<>();
 
   VoterRequests(NodeContext context) {
     this.context = context;
@@ -24,6 +31,9 @@ final class VoterRequests {
   boolean isDirectlyReachable(String nodeId) {
     NodeChannel channel = context.peers().getChannel(nodeId, TrafficClass.BULK);
     channel.connect();
+    if (channel.isResponsive()) {
+      silenceStartNanosByNodeId.remove(nodeId);
+    }
     return channel.isResponsive();
   }
 
@@ -42,8 +52,12 @@ final class VoterRequests {
         callback);
   }
 
-  /** The router probes a node early, so it is not called for a responsive one. */
   private String selectRecipient(String nodeId) {
-    return isDirectlyReachable(nodeId) ? nodeId : router.selectRecipient(nodeId);
+    if (isDirectlyReachable(nodeId)) {
+      return nodeId;
+    }
+    long nowNanos = context.loop().getNanoTime();
+    long silenceNanos = nowNanos - silenceStartNanosByNodeId.computeIfAbsent(nodeId, _ -> nowNanos);
+    return silenceNanos < FORWARDING_DELAY.toNanos() ? nodeId : router.selectRecipient(nodeId);
   }
 }
