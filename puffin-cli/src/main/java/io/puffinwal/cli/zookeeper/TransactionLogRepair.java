@@ -97,6 +97,7 @@ final class TransactionLogRepair {
     }
     if (snapshotZxid != NO_ZXID) {
       renameSkippedSnapshots(snapshots, snapshotZxid);
+      EpochRepair.raiseCurrentEpoch(directory, snapshotZxid);
     }
   }
 

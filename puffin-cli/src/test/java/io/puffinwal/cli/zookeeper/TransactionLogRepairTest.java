@@ -189,6 +189,21 @@ class TransactionLogRepairTest {
     assertThat(readZxids()).containsExactly(ZXID, 0x10, 0x11);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0, 1", "false, 0, 1", "true, 2, 2"})
+  void raisesTheEpochAfterAnInterruptedSynchronization(
+      boolean isSnapshot, String storedEpoch, String expectedEpoch) throws IOException {
+    Path epochFile = Files.writeString(directory.resolve("currentEpoch"), storedEpoch);
+    writeSnapshot(isSnapshot ? NEXT_EPOCH_ZXID : ZXID);
+    if (!isSnapshot) {
+      writeLargeTransactions(NEXT_EPOCH_ZXID, 1);
+    }
+
+    TransactionLogRepair.repairLogs(directory);
+
+    assertThat(epochFile).hasContent(expectedEpoch);
+  }
+
   @Test
   void changesNoIntactLog() throws IOException {
     Path log = writeLargeTransactions(0x10, 3);
