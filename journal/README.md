@@ -406,6 +406,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [moving-logs-in-a-memory-test](moving-logs-in-a-memory-test.md) | 2027-01-09 | A test waited for records that a moving log does not send | Holds |
 | [ownership-check-audited](ownership-check-audited.md) | 2027-01-09 | An ownership check has its own truncation index | Holds |
 | [reused-address-blocks-rebuild](reused-address-blocks-rebuild.md) | 2027-01-09 | Another cluster's node counts as unreachable | Holds |
+| [interrupted-zookeeper-sync](interrupted-zookeeper-sync.md) | 2027-01-09 | A start raises the epoch to that of the stored history | Holds |
 | [damaged-snapshot-repeats-rollback](damaged-snapshot-repeats-rollback.md) | 2027-01-09 | The repair renames skipped snapshots | Holds |
 | [outlived-certificates](outlived-certificates.md) | 2027-01-09 | Connections end with their certificates, and metrics need a rule | Holds |
 | [outlived-zookeeper-certificates](outlived-zookeeper-certificates.md) | 2027-01-09 | Connections to ZooKeeper end with their certificates | Holds |

@@ -54,11 +54,27 @@ The medians of CPU time are 9% higher on the nodes and 5% in the client. The p99
 `zone-kill` and `dead-node` at their own rate of 200,000/s were also run against 159510f6, but the virtual CPUs waited 413 to 1,286 s per run, and most runs of both versions were overloaded before their fault.
 Failed appends were 181,023, 0 and 188,812 against 54,672, 73,619 and 20,152 in `zone-kill`, and 1,810,449, 3 and 0 against 725,627, 241,069 and 62,213 in `dead-node`. No run had a violation. One run of 0.3.0 left 194 logs unverified, and four of 0.3.1 left 1 to 3.
 
+### After the fixes of clocks, relays and writers' links
+
+d724e92b against 6c08d9ee. Three alternating runs on the same kind of machine, with a quiet host. No run had a failed append, a violation or an unverified log.
+
+```sh
+bench/run-scenario cpu --rate 120000 --warm-up 12s --duration 15s --set finalCheck.logFraction=0.02
+```
+
+| Figure | 0.3.0 | 0.3.1 |
+|---|---|---|
+| p99, ms | 4.77, 3.17, 3.42 | 3.58, 3.36, 3.06 |
+| Nodes' CPU per record, us | 20.7, 17.0, 17.8 | 18.8, 18.5, 17.8 |
+| Client library's CPU per record, us | 9.57, 8.90, 9.58 | 9.97, 10.1, 9.46 |
+
+Both medians of CPU time are 4% higher. At 300,000/s, against 8d6c4c4c, the disk slowed down and all six runs were overloaded: 500,982, 1,015,979 and 404,321 failed appends against 279,870, 803,532 and 332,949, without a violation.
+
 ## Availability
 
 - A new cluster waits for every first member ([first-quorum-witnesses](first-quorum-witnesses.md)), and five or seven zones wait in more cases ([cloned-witnesses](cloned-witnesses.md)).
 - A disk that stalls for 2.1 s makes its node down ([stalled-disks](stalled-disks.md)).
-- A client without a cluster id waits if half of its endpoints are unreachable and unknown to the cluster ([unconfirmed-cluster](unconfirmed-cluster.md)).
+- A client without a cluster id waits if as many of its endpoints are unreachable and unknown to the cluster as are current ([unconfirmed-cluster](unconfirmed-cluster.md)).
 - Small heaps admit fewer replicas ([index-roots-on-small-heaps](index-roots-on-small-heaps.md)).
 - After a client has lost all its connections, each active log recovers its segment ([restored-writers](restored-writers.md)), and needs [another replica](recovery-at-replica-limit.md).
 - An owner's replay takes one more round trip ([fenced-writer-replay](fenced-writer-replay.md)), and so does a slow open ([slow-open-clock](slow-open-clock.md)).
