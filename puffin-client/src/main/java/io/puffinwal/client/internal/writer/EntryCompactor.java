@@ -32,6 +32,12 @@ final class EntryCompactor {
   /** An open asks for released segments if the number of listed ones is a multiple of this. */
   private static final int RELEASE_INTERVAL = 4;
 
+  /**
+   * An open waits for its deletions from this number on. A segment that stays listed is deleted
+   * again by every open, which recreates its expired tombstone.
+   */
+  private static final int MIN_AWAITED_DELETION_COUNT = 4;
+
   /** The largest archive, in entries of the greatest size. It bounds the cost of a merge. */
   private static final int MAX_ARCHIVE_ENTRY_COUNT = 16;
 
@@ -40,6 +46,7 @@ final class EntryCompactor {
   private final Scope scope;
   private final QuorumLogId metadataLogId;
   private final long tombstoneGeneration;
+  private final SegmentCleaner cleaner;
   private final Consumer<MetadataEntry> onDone;
   private MetadataEntry entry;
   private int pendingCount;
@@ -49,12 +56,14 @@ final class EntryCompactor {
       Scope parentScope,
       QuorumLogId metadataLogId,
       long tombstoneGeneration,
+      SegmentCleaner cleaner,
       MetadataEntry entry,
       Consumer<MetadataEntry> onDone) {
     this.cluster = cluster;
     this.parentScope = parentScope;
     this.metadataLogId = metadataLogId;
     this.tombstoneGeneration = tombstoneGeneration;
+    this.cleaner = cleaner;
     this.entry = entry;
     this.onDone = onDone;
     scope = parentScope.createChild(failure -> {});
@@ -65,7 +74,7 @@ final class EntryCompactor {
     scope.addEndListener(
         () -> {
           if (!parentScope.isEnded()) {
-            onDone.accept(entry);
+            onDone.accept(cleaner.removeDeleted(entry));
           }
         });
     long retainedSequence = entry.retainedSequence();
@@ -127,7 +136,8 @@ final class EntryCompactor {
     List<Segment> segments = entry.segments();
     int maxItemCount = cluster.getSettings().maxEntryItemCount();
     if (segments.size() + entry.history().ranges().size() <= maxItemCount) {
-      scope.end();
+      // Only here, so that unanswered deletions cannot use up the timeout of an archive.
+      cleaner.waitForDeletions(MIN_AWAITED_DELETION_COUNT, scope::end);
       return;
     }
     long[] epochs =

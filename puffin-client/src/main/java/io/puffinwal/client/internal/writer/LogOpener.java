@@ -437,6 +437,7 @@ final class LogOpener {
                     scope,
                     metadataLogId,
                     tombstoneGeneration,
+                    cleaner,
                     RestoredEpochs.updateReservation(
                         entry,
                         next,
@@ -445,7 +446,7 @@ final class LogOpener {
                             .getSettings()
                             .lastSourceEpochs()
                             .get(metadataLogId.name().toString())),
-                    compacted -> commitEntry(cleaner.removeDeleted(compacted), entryEnd, commit))
+                    compacted -> commitEntry(compacted, entryEnd, commit))
                 .start();
           };
       if (segment == null) {

@@ -10,6 +10,9 @@ import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * R14 and R15: deletes the segments that a committed entry no longer needs. Its requests are valid
@@ -23,6 +26,8 @@ final class SegmentCleaner {
 
   /** True if a quorum holds the tombstone, false while the deletion is running. */
   private Map<Segment, Boolean> isDeletedBySegment = Map.of();
+
+  private Consumer<Segment> deletionListener = segment -> {};
 
   SegmentCleaner(ClusterView cluster, LogName name) {
     this(cluster, name, () -> {});
@@ -57,6 +62,30 @@ final class SegmentCleaner {
     }
   }
 
+  /**
+   * Runs {@code onDone} once the running deletions in partitions with a responsive quorum have
+   * succeeded, or at once if they are fewer than {@code minDeletionCount}. It never runs after a
+   * failure of one, so the caller needs a timeout.
+   */
+  void waitForDeletions(int minDeletionCount, Runnable onDone) {
+    Set<Segment> remaining =
+        isDeletedBySegment.entrySet().stream()
+            .filter(deletion -> !deletion.getValue())
+            .map(Map.Entry::getKey)
+            .filter(segment -> cluster.getControlRoute(segment.partition()).hasResponsiveQuorum())
+            .collect(Collectors.toCollection(HashSet::new));
+    if (remaining.size() < minDeletionCount) {
+      onDone.run();
+      return;
+    }
+    deletionListener =
+        segment -> {
+          if (remaining.remove(segment) && remaining.isEmpty()) {
+            onDone.run();
+          }
+        };
+  }
+
   private void deleteSegment(Segment segment) {
     Scope scope =
         cluster
@@ -76,6 +105,7 @@ final class SegmentCleaner {
             votes -> {
               isDeletedBySegment.replace(segment, true);
               scope.end();
+              deletionListener.accept(segment);
             })
         .start();
   }
