@@ -282,6 +282,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [import-input](import-input.md) | 2027-01-09 | An import reads its whole file, and names the cause of a refusal | Holds |
 | [export-coverage](export-coverage.md) | 2027-01-09 | An export is complete only with every directory of the commit set | Holds |
 | [tombstones-across-restarts](tombstones-across-restarts.md) | 2027-01-09 | A tombstone's stamp is stored, and joins copy it | Holds |
+| [repeated-segment-deletions](repeated-segment-deletions.md) | 2027-01-09 | An opener waits for four or more deletions, so that its entry drops the segments | Holds |
 | [stamps-from-a-restored-store](stamps-from-a-restored-store.md) | 2027-01-09 | A stamp includes the generations of the voters that confirm leases | Holds |
 | [costs-0.3.1](costs-0.3.1.md) | 2027-01-09 | What the fixes of 0.3.1 cost in speed, availability and formats | Holds |
 | [cap-mean-record-size](cap-mean-record-size.md) | 2027-01-09 | The cap and the limits measure held records instead of estimating them from a mean | Holds |

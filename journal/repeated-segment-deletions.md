@@ -23,3 +23,6 @@ The fix is in the client, so writers of 0.3.0 still accumulate segments, until a
 
 **Wrong guesses.** Anti-entropy does not resend expired tombstones, and no expired one waited for the voters: each generation's tombstones were removed on time.
 Short-lived writers do not prevent the release of segments either, because openers check it. A single simulated log did not show the growth until its deletions were delayed.
+
+**A lead that did not repeat.** Health was reported to fail with `NOT_SYNCHRONIZED` for about 160 s after a short zone outage under takeovers. Under the load above, one zone of one node was paused, killed or cut off for 8 s.
+Health passed after 3 to 6 s without the fix, and after 4 to 19 s with it, in one run each on a busy machine. Nothing connects it to this bug.
