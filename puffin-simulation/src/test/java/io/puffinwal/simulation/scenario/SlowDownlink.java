@@ -12,7 +12,9 @@ import io.puffinwal.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Limits what one process receives to 2 Mbit/s, in equal shares for its busy connections. */
@@ -23,6 +25,7 @@ final class SlowDownlink implements Network {
   private final Network endpoint;
   private final Predicate<String> isSlowAddress;
   private final List<ThrottledListener> listeners = new ArrayList<>();
+  private final Set<String> recoveredAddresses = new HashSet<>();
   private long transferredBytes;
 
   SlowDownlink(EventLoop loop, Network endpoint) {
@@ -42,7 +45,7 @@ final class SlowDownlink implements Network {
     if (!isSlowAddress.test(address)) {
       return endpoint.connect(address, trafficClass, listener);
     }
-    ThrottledListener throttled = new ThrottledListener(listener);
+    ThrottledListener throttled = new ThrottledListener(address, listener);
     listeners.add(throttled);
     return endpoint.connect(address, trafficClass, throttled);
   }
@@ -52,18 +55,28 @@ final class SlowDownlink implements Network {
     return transferredBytes;
   }
 
+  /** Delivers all frames from {@code address} at the next tick, also on existing connections. */
+  void removeLimit(String address) {
+    recoveredAddresses.add(address);
+  }
+
   private void advanceTick() {
+    List.copyOf(listeners).stream()
+        .filter(listener -> recoveredAddresses.contains(listener.address))
+        .forEach(listener -> listener.receiveBytes(Integer.MAX_VALUE / 2));
     List<ThrottledListener> busyListeners =
         listeners.stream().filter(listener -> !listener.frames.isEmpty()).toList();
     busyListeners.forEach(listener -> listener.receiveBytes(BYTES_PER_TICK / busyListeners.size()));
   }
 
   private final class ThrottledListener implements ConnectionListener {
+    private final String address;
     private final ConnectionListener delegate;
     private final ArrayDeque<ByteBuf> frames = new ArrayDeque<>();
     private int receivedBytes;
 
-    ThrottledListener(ConnectionListener delegate) {
+    ThrottledListener(String address, ConnectionListener delegate) {
+      this.address = address;
       this.delegate = delegate;
     }
 

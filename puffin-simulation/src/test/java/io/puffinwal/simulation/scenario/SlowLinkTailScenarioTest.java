@@ -6,7 +6,11 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.workload.SimulatedClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -109,6 +113,51 @@ class SlowLinkTailScenarioTest extends DirectClientScenario {
     runMillis(10_000);
 
     assertThat(slowDownlink.getTransferredBytes()).isLessThan(recordCount * recordBytes * 3 / 2);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void tailLeavesTheLastVoterAfterTheOtherPathsHaveRecovered() {
+    checkTailsAfterRecovery(1, 400_000, Set.of(ZONE_C));
+  }
+
+  @RepeatedTest(1)
+  void tailFindsTheOnlyPathThatHasRecovered() {
+    checkTailsAfterRecovery(1, 400_000, Set.of(ZONE_A, ZONE_C));
+  }
+
+  @RepeatedTest(1)
+  void tailsWithUnusedCreditLeaveTheLastVoter() {
+    checkTailsAfterRecovery(20, 20_000, Set.of(ZONE_C));
+  }
+
+  /** All paths are slow for 4 s, and then only those to {@code slowZones}. */
+  private void checkTailsAfterRecovery(int logCount, int recordBytes, Set<Integer> slowZones) {
+    int recordCount = 40;
+    startCluster(createLargeSettings(1));
+    List<LogWriter> writers = appendToLogs(connectClient(), logCount, 1);
+    SimulatedProcess process = startClient().getProcess();
+    var downlink = new SlowDownlink(process, network.createEndpoint(process));
+    String zone = cluster.getState().zones().get(ZONE_A);
+    PuffinClient client = connectClient(process, downlink, builder -> builder.setZone(zone));
+    List<SequenceSubscriber> subscribers = new ArrayList<>();
+    for (int index = 0; index < logCount; index++) {
+      subscribers.add(new SequenceSubscriber());
+      client.openReader("ledger/" + index).tailRecords(0).subscribe(subscribers.getLast());
+    }
+    runMillis(2_000);
+
+    for (int count = 0; count < recordCount; count++) {
+      if (count == 4) {
+        Stream.of(ZONE_A, ZONE_B, ZONE_C)
+            .filter(zoneIndex -> !slowZones.contains(zoneIndex))
+            .forEach(zoneIndex -> downlink.removeLimit(getVoter(zoneIndex).getAddress()));
+      }
+      writers.forEach(logWriter -> waitForResult(logWriter.appendRecord(new byte[recordBytes])));
+      runMillis(1_000);
+    }
+
+    assertThat(subscribers)
+        .allSatisfy(tail -> assertThat(tail.sequences).hasSizeGreaterThan(recordCount - 2));
   }
 
   private PuffinClient startSlowReader() {

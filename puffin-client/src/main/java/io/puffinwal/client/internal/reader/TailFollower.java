@@ -35,6 +35,15 @@ final class TailFollower {
   /** The share of the read-ahead that a node may push; a process may tail thousands of logs. */
   private static final int CREDIT_DIVISOR = 8;
 
+  /** The steps in which a tail leaves a voter whose connection stays saturated. */
+  private enum RotationState {
+    NONE,
+    /** No credit is granted, so that the next voter repeats no push that is in flight. */
+    DRAINING,
+    /** The credit has outlasted the return interval, so the next push is the last one. */
+    OVERDUE
+  }
+
   private final ReadService service;
   private final ClusterView cluster;
   private final LogName name;
@@ -45,6 +54,7 @@ final class TailFollower {
   private @Nullable PushSubscription metadataLogSubscription;
   private @Nullable PushSubscription segmentSubscription;
   private int zoneOffset;
+  private RotationState rotationState = RotationState.NONE;
   private long lastRetryTick;
 
   /** When a push is to renew the outdated tombstone generation, or 0. */
@@ -85,7 +95,7 @@ final class TailFollower {
     return merged;
   }
 
-  /** Subscribes from the stream's next sequence, which is at or after the known end. */
+  /** Subscribes from the stream's next sequence, which is in the open segment if there is one. */
   void subscribe() {
     if (retryTimer != null) {
       return;
@@ -101,6 +111,7 @@ final class TailFollower {
     }
     long startIndex = stream.getNextSequence() - segment.startSequence();
     usedCreditBytes = 0;
+    rotationState = RotationState.NONE;
     subscribedTombstoneGeneration = view.confirmedTombstoneGeneration();
     segmentSubscription =
         PushSubscription.subscribe(
@@ -118,11 +129,14 @@ final class TailFollower {
   /** Returns the credit of the delivered pushes. The stream has no undelivered records. */
   void continuePushes() {
     long tombstoneGeneration = stream.getView().confirmedTombstoneGeneration();
-    if (segmentSubscription != null
-        && (usedCreditBytes > creditBytes / 2
+    boolean isDraining = rotationState == RotationState.DRAINING;
+    int grantedBytes = isDraining ? 0 : usedCreditBytes;
+    if (isDraining && usedCreditBytes >= creditBytes) {
+      rotateVoter();
+    } else if (segmentSubscription != null
+        && (grantedBytes > creditBytes / 2
             || tombstoneGeneration > subscribedTombstoneGeneration)) {
-      int grantedBytes = usedCreditBytes;
-      usedCreditBytes = 0;
+      usedCreditBytes -= grantedBytes;
       subscribedTombstoneGeneration = tombstoneGeneration;
       segmentSubscription.grantCredit(grantedBytes, tombstoneGeneration);
     }
@@ -151,7 +165,10 @@ final class TailFollower {
     }
   }
 
-  /** Returns to the preferred zone once its voter is responsive. Sends nothing until then. */
+  /**
+   * Returns to the preferred zone once its voter is responsive. While the current connection is
+   * saturated, rotates through the voters instead, because another path may have recovered.
+   */
   private void scheduleReturn() {
     returnTimer =
         cluster
@@ -169,17 +186,32 @@ final class TailFollower {
                     & 1 << cluster.getPreferredZoneIndex(segment.getId(name)))
                 == 0;
     // A push that is cancelled while it arrives would be sent again.
-    if (isPreferredVoterSilent
-        || (segmentSubscription != null && segmentSubscription.isReceivingMessage())) {
-      scheduleReturn();
+    boolean isReceiving = segmentSubscription != null && segmentSubscription.isReceivingMessage();
+    if (!isPreferredVoterSilent && !isReceiving) {
+      returnTimer = null;
+      zoneOffset = 0;
+      // No query runs until every voter has been tried again.
+      backoff.resetDelay();
+      cancelSubscriptions();
+      scheduleRetry();
       return;
     }
-    returnTimer = null;
-    zoneOffset = 0;
-    // No query runs until every voter has been tried again.
-    backoff.resetDelay();
+
+    scheduleReturn();
+    if (isReceiving && rotationState == RotationState.NONE) {
+      rotationState = RotationState.DRAINING;
+    } else if (rotationState != RotationState.NONE) {
+      rotationState = isReceiving ? RotationState.OVERDUE : RotationState.NONE;
+      // Grants the withheld credit.
+      stream.advance();
+    }
+  }
+
+  /** Subscribes at once, even below the known end: hedged page reads would duplicate records. */
+  private void rotateVoter() {
+    zoneOffset++;
     cancelSubscriptions();
-    scheduleRetry();
+    subscribe();
   }
 
   private int drawRenewalDelayTicks() {
@@ -306,6 +338,9 @@ final class TailFollower {
       }
       usedCreditBytes += records.getSizeBytes();
       stream.addRecords(service.convertRecords(name, segment, records), charge);
+      if (rotationState == RotationState.OVERDUE) {
+        rotateVoter();
+      }
       stream.advance();
       renewTombstoneGeneration();
     }
