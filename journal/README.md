@@ -340,7 +340,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [idle-fencing-without-zookeeper](idle-fencing-without-zookeeper.md) | 2027-01-09 | An idle writer learns of its successor without ZooKeeper | Holds |
 | [blocked-callback-holds-reserve-slots](blocked-callback-holds-reserve-slots.md) | 2027-01-09 | A blocked callback holds no reserve slot | Holds |
 | [two-wrong-clocks-and-a-slow-voter](two-wrong-clocks-and-a-slow-voter.md) | 2027-01-09 | A clock query waits for the deciding voter | Holds |
-| [slow-link-repeats-pushes](slow-link-repeats-pushes.md) | 2027-01-09 | A tail leaves its last voter only for a new delay | Holds |
+| [slow-link-repeats-pushes](slow-link-repeats-pushes.md) | 2027-01-09 | A tail leaves its last voter only for a new delay | Holds with the next fix |
+| [tail-stays-on-a-slow-voter](tail-stays-on-a-slow-voter.md) | 2027-01-09 | A tail on a saturated connection uses up its credit and tries the next voter | Holds |
 | [large-push-on-a-slow-link](large-push-on-a-slow-link.md) | 2027-01-09 | A tail keeps a push that is still arriving | Holds |
 | [closed-client-class-loader](closed-client-class-loader.md) | 2027-01-09 | A closed client releases its class loader | Holds |
 | [eviction-storm](eviction-storm.md) | 2027-01-09 | Evicted busy clients back off | Holds |
