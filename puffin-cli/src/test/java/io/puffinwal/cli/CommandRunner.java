@@ -92,6 +92,15 @@ final class CommandRunner {
     return repeatCommand(commandLine, result -> result.assertExitCode(1), expectedPatterns);
   }
 
+  /** Like {@link #waitForFailure}, but repeats only a run that has timed out. */
+  void waitForRefusal(String commandLine, String expectedCause) throws Exception {
+    repeatCommand(
+        commandLine,
+        result ->
+            assertThat(result.assertExitCode(1).stderr()).containsAnyOf(expectedCause, "timed out"),
+        Pattern.quote(expectedCause));
+  }
+
   private Result repeatCommand(
       String commandLine, Consumer<Result> assertion, String... expectedPatterns) throws Exception {
     long deadlineNanos = System.nanoTime() + OUTPUT_TIMEOUT.toNanos();

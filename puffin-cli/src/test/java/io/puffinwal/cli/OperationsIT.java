@@ -226,7 +226,7 @@ class OperationsIT extends CommandClusterFixture {
   private void assertReadIsRefused(String file, String expectedCause) throws Exception {
     String command =
         "log read orders --timeout 10s --tls-certificate %s --tls-key %s".formatted(file, file);
-    assertThat(runner.waitForFailure(command, expectedCause).stderr()).contains(expectedCause);
+    runner.waitForRefusal(command, expectedCause);
   }
 
   private JsonNode startClusterWithRecords(String flags) throws Exception {

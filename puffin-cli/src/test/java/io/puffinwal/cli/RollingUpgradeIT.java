@@ -105,9 +105,7 @@ class RollingUpgradeIT extends CommandClusterFixture {
     runner.setPreferredClasses(oldRelease);
     assertThat(runner.runCommand("node start --config cluster/a1.yaml").assertExitCode(1).stderr())
         .contains("Data directory", "is at feature level 5");
-    String expectedCause = "clientVersions=3-3 nodeVersion=5";
-    assertThat(runner.waitForFailure("log list --timeout 3s", expectedCause).stderr())
-        .contains(expectedCause);
+    runner.waitForRefusal("log list --timeout 3s", "clientVersions=3-3 nodeVersion=5");
     runner.setPreferredClasses(newRelease);
     runner.startCluster("--tls");
     runner.runSuccessfully("cluster health --wait 2m");

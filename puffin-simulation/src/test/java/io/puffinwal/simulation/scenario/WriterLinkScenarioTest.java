@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.Installations;
 import io.puffinwal.simulation.cluster.NodeOverrides;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
@@ -15,6 +16,9 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Health fails for as long as a writer cannot reach a voter. */
 @Tag("slow")
@@ -64,6 +68,23 @@ class WriterLinkScenarioTest extends Scenario {
     reconnect.run();
     runMillis(10_000);
     assertThat(findHealthProblem()).isNull();
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "Nodes detect a writer of 0.3.0 only at its first append or lease renewal",
+      withExceptions = AssertionError.class)
+  void healthFailsBeforeTheFirstAppendOfAWriterThatDeclaresNothing() {
+    startLegacyCluster(createSettings(1).withTombstoneGenerationInterval(Duration.ofSeconds(30)));
+    expectsProgress = false;
+    runMillis(4000);
+    SimulatedClient client = startClient();
+    disconnect(client, ZONE_C);
+    waitForValue(client.openWriter(log, 0));
+    runMillis(15_000);
+
+    assertThat(findHealthProblem()).contains("WRITER_DISCONNECTED");
   }
 
   @RepeatedTest(2)
@@ -149,20 +170,24 @@ class WriterLinkScenarioTest extends Scenario {
     return startWriterInRunningCluster(policy);
   }
 
-  /** Like a writer of 0.3.0, it supports no later feature level and declares no failed link. */
   private SimulatedWriter startLegacyWriter() {
+    startLegacyCluster(createSettings(1));
+    return startWriterInRunningCluster(PlacementPolicy.AFFINITY);
+  }
+
+  /** Like those of 0.3.0, its clients support no later feature level and declare no failed link. */
+  private void startLegacyCluster(ClusterSettings settings) {
     cluster =
         new SimulatedCluster(
             scheduler,
-            createSettings(1),
+            settings,
             NodeOverrides.NONE,
             new Installations(new RandomSource(0), 1, Duration.ZERO));
     network = cluster.getNetwork();
     log = cluster.getOracle().getLog("ledger");
     waitUntil(cluster::hasAllVoters);
-    // Its first requests also precede its identification.
+    // A client's first requests also precede its identification.
     dropMessages(matchType(MessageType.DECLARE_LOAD).or(matchType(MessageType.IDENTIFY_CLIENT)));
-    return startWriterInRunningCluster(PlacementPolicy.AFFINITY);
   }
 
   private SimulatedWriter startWriterInRunningCluster(PlacementPolicy policy) {
