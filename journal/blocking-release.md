@@ -29,3 +29,5 @@ One more task per log on a callback executor.
 A third tester (a model) handed over 400 logs on 8 threads, with releases that blocked for 3 s and failed. Every remaining turn queued another such call before the completions of the finished opens, so after 60 s about 140 logs were fenced and had no owner.
 Once the owner is presumed dead, takeovers now start without the executor, and their releases share one serial queue, which skips those that have timed out. Not requesting them at all would fence a live owner after one spurious failure.
 The test is `HandoverTest.blocksOneThreadForTheReleasesOfAnOwnerThatIsPresumedDead`.
+
+The cost, measured by a further tester (a model): after one failed release of a live owner, with a blocking call of 20 ms, only 264 of 2,000 releases were requested in time. The other logs were fenced as in an ordinary takeover.

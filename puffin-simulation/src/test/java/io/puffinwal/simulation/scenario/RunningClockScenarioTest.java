@@ -49,6 +49,49 @@ class RunningClockScenarioTest extends DirectClientScenario {
   }
 
   @RepeatedTest(2)
+  void writerCorrectsAStopOfBothClocks() {
+    startWriter();
+    suspendProcess(Duration.ofSeconds(10));
+    process.shiftWallClock(Duration.ofSeconds(-10));
+    network.resetConnections(end -> end.getProcess() == process);
+    runMillis(3_000);
+
+    assertAppendHasCurrentTime();
+  }
+
+  @RepeatedTest(2)
+  void idleWriterCorrectsAJumpOfBothClocks() {
+    startWriter();
+    process.stepClock(Duration.ofDays(1).toNanos());
+    runMillis(2_000);
+
+    assertAppendHasCurrentTime();
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "Until nodes answer, a jump of both clocks resembles a pause",
+      withExceptions = AssertionError.class)
+  void firstAppendAfterAJumpOfBothClocksHasTheCurrentTime() {
+    startWriter();
+    process.stepClock(Duration.ofDays(1).toNanos());
+
+    assertAppendHasCurrentTime();
+  }
+
+  @RepeatedTest(2)
+  void stepOfTheWallClockInAPauseShiftsNoTimestamp() {
+    startWriter();
+    process.pause();
+    runMillis(3_000);
+    process.shiftWallClock(Duration.ofHours(-1));
+    process.resume();
+
+    assertAppendHasCurrentTime();
+  }
+
+  @RepeatedTest(2)
   void stepOfTheWallClockShiftsNoTimestamp() {
     startWriter();
     for (int hours : new int[] {1, -2}) {

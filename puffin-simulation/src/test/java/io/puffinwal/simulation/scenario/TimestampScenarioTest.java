@@ -130,12 +130,16 @@ class TimestampScenarioTest extends Scenario {
     startCluster(2);
     owner = openWriter();
     commitRecords(owner, 2);
+    // The nodes' answers would correct the owner's clock.
+    Runnable resumeQueries =
+        dropMessages(matchSender(owner.getClient()).and(matchType(MessageType.GET_STATUS)));
     owner.getClient().getProcess().stepClock(Duration.ofMillis(LEAD_MILLIS).toNanos());
     runMillis(1_000);
     commitRecords(owner, 1);
     runMillis(5);
     long timestampMillis = commitRecords(owner, 1).getFirst().getTimestampMillis();
     assertThat(timestampMillis).isGreaterThan(LEAD_MILLIS);
+    resumeQueries.run();
     return timestampMillis;
   }
 

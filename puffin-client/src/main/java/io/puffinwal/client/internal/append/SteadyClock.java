@@ -28,8 +28,9 @@ public final class SteadyClock {
     long elapsedNanos = loopNanos - last.loopNanos;
     if (elapsedNanos > TOLERANCE_NANOS) {
       long wallNanos = computeElapsedNanos(last, loop.getWallClockTime().toEpochMilli());
-      if (wallNanos < elapsedNanos - TOLERANCE_NANOS) {
-        elapsedNanos = Math.max(0, wallNanos);
+      // A wall clock that has gone back is the wrong one.
+      if (wallNanos >= 0 && wallNanos < elapsedNanos - TOLERANCE_NANOS) {
+        elapsedNanos = wallNanos;
       }
     }
     return last.steadyNanos + elapsedNanos;
@@ -37,15 +38,17 @@ public final class SteadyClock {
 
   /**
    * Must run on the event loop at every tick. Returns true if the monotonic clock or the wall clock
-   * has jumped or stopped since the last call. Only the nodes can tell which.
+   * may have jumped or stopped since the last call, which only the nodes can decide. A jump of both
+   * resembles a pause.
    */
   public boolean recordSample() {
     Sample last = sample;
     long loopNanos = loop.getNanoTime();
     long wallMillis = loop.getWallClockTime().toEpochMilli();
     sample = new Sample(loopNanos, wallMillis, convertTime(loopNanos));
-    long differenceNanos = computeElapsedNanos(last, wallMillis) - (loopNanos - last.loopNanos);
-    return Math.abs(differenceNanos) > TOLERANCE_NANOS;
+    long elapsedNanos = loopNanos - last.loopNanos;
+    long differenceNanos = computeElapsedNanos(last, wallMillis) - elapsedNanos;
+    return Math.max(elapsedNanos, Math.abs(differenceNanos)) > TOLERANCE_NANOS;
   }
 
   private static long computeElapsedNanos(Sample start, long wallMillis) {

@@ -12,7 +12,7 @@ import java.util.Collection;
 
 /**
  * R28: compares the clocks of one event loop's writers with those of the nodes, after a jump of a
- * local clock and periodically against drift. Not thread-safe.
+ * local clock and periodically. Not thread-safe.
  */
 final class ClockCorrector implements Watcher {
   /** A monotonic clock drifts by 30 ms in this time at 500 ppm. */
@@ -26,7 +26,7 @@ final class ClockCorrector implements Watcher {
   private long nextQueryTick = PERIOD.dividedBy(NodeChannel.TICK);
   private boolean isQuerying;
 
-  /** Whether a local clock has jumped since the start of the last query. */
+  /** Whether a local clock may have jumped since the start of the last query. */
   private boolean hasJumped;
 
   ClockCorrector(WriterContext context, Collection<OwnedLog> logs) {
@@ -44,6 +44,13 @@ final class ClockCorrector implements Watcher {
     if (!isQuerying && !logs.isEmpty() && (hasJumped || cluster.getTick() >= nextQueryTick)) {
       startQuery();
     }
+  }
+
+  /** A suspension that stops both local clocks shows only in the loss of the connections. */
+  @Override
+  public void handleContinuityLoss() {
+    hasJumped |= !logs.isEmpty();
+    backoff.resetDelay();
   }
 
   private void startQuery() {
