@@ -66,6 +66,9 @@ public final class ReplicaLimit {
   /** Recovered segments use only the heap above this usage. Joins keep 1/16 beyond takeovers. */
   private static final double RESERVED_RATIO = 19.0 / 16;
 
+  /** Bounds the heap for recovered segments. What a small heap has above it is working memory. */
+  private static final double MAX_RECOVERED_HEAP_RATIO = 3.0 / 2;
+
   /** Lets a relay complete a tail that a peer with a slightly lower usage has accepted. */
   private static final double RELAY_MARGIN_RATIO = 1.0 / 16;
 
@@ -130,9 +133,12 @@ public final class ReplicaLimit {
 
   /** Returns the usage that refusals depend on, as a fraction of the limit. */
   public double getUsedRatio() {
+    double heapBytes =
+        Math.min(
+            (double) limits.maxReplicaBytes(),
+            MAX_RECOVERED_HEAP_RATIO * maxReplicaCount * HEAP_BYTES_PER_REPLICA);
     double spareCount =
-        (double) (limits.maxReplicaBytes() - Math.min(cursorBytes, cursorBudgetBytes))
-                / HEAP_BYTES_PER_REPLICA
+        (heapBytes - Math.min(cursorBytes, cursorBudgetBytes)) / HEAP_BYTES_PER_REPLICA
             - RESERVED_RATIO * maxReplicaCount;
     return getTotalRatio() - Math.clamp(spareCount, 0, recoveredIds.size()) / maxReplicaCount;
   }

@@ -11,6 +11,7 @@ import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.runtime.Delivery;
+import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import io.puffinwal.storage.StoredLog;
@@ -167,6 +168,48 @@ class WriterRecoveryScenarioTest extends Scenario {
   }
 
   @RepeatedTest(2)
+  void recoveredSegmentsLeaveTheWorkingMemoryOfASmallHeap() {
+    // The proportions of a heap of 128 MiB.
+    startCluster(createLimitedSettings(100, 208));
+    client = startClient();
+    expectsProgress = false;
+    List<SimulatedWriter> writers = openWriters(38);
+
+    for (int count = 0; count < 4; count++) {
+      resetConnections();
+      writers.forEach(each -> each.appendRecord(100));
+      runMillis(3000);
+    }
+
+    assertThat(getVoter(ZONE_A).getGauges().replicaCount()).isLessThan(MAX_COPY_COUNT);
+  }
+
+  @RepeatedTest(1)
+  void newOwnerContinuesAfterItsTruncationOnASmallHeap() {
+    List<SimulatedWriter> successors =
+        openLogsAfterRepeatedLosses().stream()
+            .filter(Operation::isSuccessful)
+            .map(Operation::getValue)
+            .toList();
+    List<AppendHistory> appends = successors.stream().map(each -> each.appendRecord(100)).toList();
+    runMillis(1000);
+
+    successors.forEach(each -> each.truncateLog(each.getCommittedEndSequence()));
+    runMillis(40_000);
+
+    assertThat(appends).isNotEmpty().allMatch(AppendHistory::isAcknowledged);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R29: the segments of repeated recoveries fill the takeover reserve",
+      withExceptions = AssertionError.class)
+  void newOwnerOpensAllLogsAfterRepeatedLosses() {
+    assertThat(openLogsAfterRepeatedLosses()).allMatch(Operation::isSuccessful);
+  }
+
+  @RepeatedTest(2)
   void truncationFreesReplicasIfTheNodesRefuseTheOpenSegment() {
     startCluster(createLimitedSettings(40, 45));
     client = startClient();
@@ -205,6 +248,35 @@ class WriterRecoveryScenarioTest extends Scenario {
     // The final check would add a segment to every log, which exceeds the replica limit.
     expectsProgress = false;
     return openWriters(38);
+  }
+
+  /** Returns the completed opens of a new owner. The limits are those of 128 MiB, scaled down. */
+  private List<Operation<SimulatedWriter>> openLogsAfterRepeatedLosses() {
+    startCluster(
+        createLargeSettings(1)
+            .withSessionLimits(
+                SessionLimits.EMBEDDED
+                    .withMaxReplicaCount(100)
+                    .withTakeoverReserveCount(67)
+                    .withMaxReplicaBytes(208L * ReplicaLimit.HEAP_BYTES_PER_REPLICA)));
+    client = startClient();
+    expectsProgress = false;
+    List<SimulatedWriter> writers = openWriters(42);
+    for (int count = 0; count < 3; count++) {
+      if (count == 2) {
+        writers.forEach(each -> each.truncateLog(each.getCommittedEndSequence() - 1));
+        runMillis(1000);
+      }
+      resetConnections();
+      writers.forEach(each -> each.appendRecord(100));
+      runMillis(1000);
+    }
+    client.getProcess().kill();
+
+    SimulatedClient successor = startClient();
+    var opens = writers.stream().map(each -> successor.openWriter(each.getLog(), 0)).toList();
+    waitUntil(() -> opens.stream().allMatch(Operation::isDone));
+    return opens;
   }
 
   private static ClusterSettings createLimitedSettings(int maxReplicaCount, int maxCopyCount) {
