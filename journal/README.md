@@ -234,6 +234,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [recovery-at-greatest-epoch](recovery-at-greatest-epoch.md) | 2027-01-09 | A recovery starts above the segment's epoch | Holds |
 | [unbounded-recoveries](unbounded-recoveries.md) | 2027-01-09 | Recoveries share the permits of opens | Holds |
 | [recovery-at-replica-limit](recovery-at-replica-limit.md) | 2027-01-09 | Recovered segments use the spare heap, and an entry commits a refused truncation | Holds; open beyond that heap |
+| [recovered-segments-exhaust-the-heap](recovered-segments-exhaust-the-heap.md) | 2027-01-09 | Recovered segments use at most 3/2 of the limit on small heaps too | Holds; opens and appends can still wait |
 | [minority-promises](minority-promises.md) | 2027-01-09 | A minority's promise fences a writer only if the other voters do not answer | Holds |
 | [faulty-writers](faulty-writers.md) | 2027-01-09 | Nodes refuse invalid entries. Two histories and announced records cannot be confined | Holds |
 | [flag-during-rebuild](flag-during-rebuild.md) | 2027-01-09 | A rebuild repeats its write if the store has only been flagged | Holds |
