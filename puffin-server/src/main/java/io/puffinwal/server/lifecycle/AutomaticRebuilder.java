@@ -1,7 +1,6 @@
 package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
@@ -74,12 +73,7 @@ final class AutomaticRebuilder {
    */
   @SuppressWarnings("FutureReturnValueIgnored") // finishAttempt handles every failure.
   private void queryNodes(ClusterState knownState, MetadataStore.VersionedValue flaggedValue) {
-    MetadataRebuild.prepare(
-            loop,
-            network,
-            metadataStore,
-            knownState.nodes().values().stream().map(NodeInfo::address).toList(),
-            false)
+    MetadataRebuild.prepare(loop, network, metadataStore, knownState)
         .thenCompose(rebuild -> applyIfSafe(rebuild, flaggedValue))
         .whenComplete((_, failure) -> finishAttempt(failure));
   }

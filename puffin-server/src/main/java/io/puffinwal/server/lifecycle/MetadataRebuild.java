@@ -53,6 +53,10 @@ public final class MetadataRebuild {
   private final SortedMap<String, String> denialByAddress = new TreeMap<>();
   private MetadataStore.VersionedValue announcementValue = MetadataStore.VersionedValue.ABSENT;
   private @Nullable UUID clusterId;
+
+  /** Whether the endpoints come from a state, whose addresses another cluster may have reused. */
+  private boolean isClusterKnown;
+
   private @Nullable RebuildPlan plan;
   private MetadataStore.VersionedValue storeValue = MetadataStore.VersionedValue.ABSENT;
 
@@ -87,6 +91,17 @@ public final class MetadataRebuild {
     return new MetadataRebuild(
             loop, network, metadataStore, endpoints, acceptsUnreachable, new GetNodeMetadata())
         .collectCopies();
+  }
+
+  /** Prepares the rebuild of the cluster of {@code knownState}, which needs all its nodes. */
+  static CompletableFuture<MetadataRebuild> prepare(
+      EventLoop loop, Network network, MetadataStore metadataStore, ClusterState knownState) {
+    List<String> addresses = knownState.nodes().values().stream().map(NodeInfo::address).toList();
+    var rebuild =
+        new MetadataRebuild(loop, network, metadataStore, addresses, false, new GetNodeMetadata());
+    rebuild.clusterId = knownState.clusterId();
+    rebuild.isClusterKnown = true;
+    return rebuild.collectCopies();
   }
 
   private CompletableFuture<MetadataRebuild> collectCopies() {
@@ -353,7 +368,7 @@ public final class MetadataRebuild {
       return List.of();
     }
     if (clusterId != null && !clusterId.equals(metadata.clusterId())) {
-      if (!endpoints.contains(address)) {
+      if (isClusterKnown || !endpoints.contains(address)) {
         // A node's copy of the state names an address that has been reused.
         failureByAddress.put(address, "it belongs to cluster " + metadata.clusterId());
         return List.of();

@@ -25,15 +25,36 @@ class ReusedAddressRebuildTest extends RebuildFixture {
     killNodes(nodeIds);
     cluster.machines.replaceMetadata(Map.of());
     startNodes(List.of("b0", "c0"));
-    cluster
-        .machines
-        .getNetwork()
-        .listen(address, cluster.createProcess("foreign"), ReusedAddressRebuildTest::createSession);
+    startForeignNode(address);
     assertThatThrownBy(() -> rebuildMetadata(true)).hasMessageContaining("Check the endpoints");
     operatorEndpoints.remove(address);
 
     assertThatThrownBy(() -> rebuildMetadata(false)).hasMessageContaining("--accept-unreachable");
     assertThat(rebuildMetadata(true).reachedNodeIds()).containsExactly("b0", "c0");
+  }
+
+  @Test
+  void automaticRebuildIgnoresTheReusedAddressOfAMovedNode() {
+    startCluster(1, 1);
+    var backup = cluster.metadata.copyValues();
+    killNodes(List.of("c0"));
+    startNodes(nodeIds);
+    String address = cluster.getNode("b0").getAddress();
+    killNodes(nodeIds);
+    cluster.machines.replaceMetadata(backup);
+    startForeignNode(address);
+
+    cluster.getNode("b0").swapAddress(cluster.machines.createNode(0));
+    startNodes(nodeIds);
+
+    assertAllRecordsSurvive();
+  }
+
+  private void startForeignNode(String address) {
+    cluster
+        .machines
+        .getNetwork()
+        .listen(address, cluster.createProcess("foreign"), ReusedAddressRebuildTest::createSession);
   }
 
   private static ConnectionListener createSession(Connection connection) {
