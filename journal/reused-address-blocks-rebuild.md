@@ -9,3 +9,5 @@
 **Fix.** Unless the address is an endpoint, it counts as unreachable, and receives no request for a promise.
 
 **Test.** `ReusedAddressRebuildTest`. Its first version gave the foreign node the simulated cluster's own id.
+
+**The first fix missed the automatic rebuild,** whose endpoints come from a node's state, as another tester (a model) showed. It now starts with that state's cluster id. The test is `automaticRebuildIgnoresTheReusedAddressOfAMovedNode`.

@@ -18,12 +18,13 @@ public record UsageReport(List<LogUsage> logs, int unavailablePartitionCount) {
     Map<String, LogUsage> usageByName = new LinkedHashMap<>();
     second.getObservations().values().stream()
         .sorted(Comparator.comparing(observation -> observation.entry().id()))
-        .map(observation -> computeSegmentUsage(first, observation))
+        .map(observation -> computeSegmentUsage(first, second, observation))
         .forEachOrdered(usage -> usageByName.merge(usage.name(), usage, LogUsage::addSegment));
     return new UsageReport(List.copyOf(usageByName.values()), second.countUnavailablePartitions());
   }
 
-  private static LogUsage computeSegmentUsage(UsageSample first, Observation current) {
+  private static LogUsage computeSegmentUsage(
+      UsageSample first, UsageSample second, Observation current) {
     SegmentUsagePage.Entry entry = current.entry();
     long retainedCount = entry.endIndex() - entry.trimIndex();
     long addedCount = entry.endIndex();
@@ -47,6 +48,7 @@ public record UsageReport(List<LogUsage> logs, int unavailablePartitionCount) {
         startNanos == null || addedCount <= 0
             ? 0
             : 1e9 / Math.max(1, current.timeNanos() - startNanos);
+    SegmentUsagePage.Entry entryWithWriter = second.selectEntryWithWriter(entry);
     return new LogUsage(
         entry.id().name().toString(),
         entry.retainedBytes(),
@@ -55,8 +57,8 @@ public record UsageReport(List<LogUsage> logs, int unavailablePartitionCount) {
         Math.max(0, addedCount) * perSecondFactor,
         entry.limitBytes(),
         entry.isRefusing(),
-        entry.writerPrincipal(),
-        entry.writerHost());
+        entryWithWriter.writerPrincipal(),
+        entryWithWriter.writerHost());
   }
 
   private static double countStoredBytes(SegmentUsagePage.Entry entry) {

@@ -34,6 +34,10 @@ final class UsageSample {
   private final Consumer<UsageSample> callback;
   private final Map<QuorumLogId, Observation> observations = new LinkedHashMap<>();
   private final Map<Integer, Long> timeNanosByPartition = new HashMap<>();
+
+  /** A voter that received a segment by repair does not know its writer. */
+  private final Map<QuorumLogId, SegmentUsagePage.Entry> entriesWithWriter = new HashMap<>();
+
   private int startedCount;
   private int finishedCount;
 
@@ -66,6 +70,11 @@ final class UsageSample {
     return observations;
   }
 
+  /** Returns a report of the segment of {@code entry} that names its writer, or else that entry. */
+  SegmentUsagePage.Entry selectEntryWithWriter(SegmentUsagePage.Entry entry) {
+    return entriesWithWriter.getOrDefault(entry.id(), entry);
+  }
+
   /** Returns when {@code partition} was listed, or null if none of its voters answered. */
   @Nullable Long findTimeNanos(int partition) {
     return timeNanosByPartition.get(partition);
@@ -81,7 +90,10 @@ final class UsageSample {
     }
   }
 
-  /** Asks one voter after another until one lacks no record, and keeps the most complete answer. */
+  /**
+   * Asks one voter after another until one lacks no record and all writers are known, and keeps the
+   * most complete answer.
+   */
   private final class PartitionListing {
     private final int partition;
     private final ArrayDeque<NodeChannel> voters = new ArrayDeque<>();
@@ -106,7 +118,8 @@ final class UsageSample {
     }
 
     void queryNextVoter() {
-      if (minMissingCount > 0 && !voters.isEmpty()) {
+      if (!voters.isEmpty()
+          && (minMissingCount > 0 || (voters.getFirst().isResponsive() && hasUnknownWriter()))) {
         requestPage(voters.removeFirst(), null, new ArrayList<>());
         return;
       }
@@ -115,6 +128,12 @@ final class UsageSample {
         callback.accept(UsageSample.this);
       }
       startNextPartition();
+    }
+
+    private boolean hasUnknownWriter() {
+      return bestListing.stream()
+          .map(Observation::entry)
+          .anyMatch(entry -> entry.endIndex() > 0 && !entriesWithWriter.containsKey(entry.id()));
     }
 
     private void requestPage(
@@ -134,6 +153,9 @@ final class UsageSample {
     private void handlePage(NodeChannel channel, SegmentUsagePage page, List<Observation> listing) {
       long timeNanos = loop.getNanoTime();
       for (SegmentUsagePage.Entry entry : page.entries()) {
+        if (!entry.writerHost().isEmpty()) {
+          entriesWithWriter.putIfAbsent(entry.id(), entry);
+        }
         listing.add(
             new Observation(entry, channel.getNodeId(), page.missingRecordCount(), timeNanos));
       }

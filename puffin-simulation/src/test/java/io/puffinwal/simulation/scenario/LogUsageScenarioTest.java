@@ -8,6 +8,7 @@ import io.puffinwal.server.admin.AdminClient;
 import io.puffinwal.server.admin.LogUsage;
 import io.puffinwal.server.admin.UsageReport;
 import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +40,22 @@ class LogUsageScenarioTest extends Scenario {
         .containsExactly(
             new LogUsage("ledger", 40 * RECORD_BYTES, 40, 0, 0, 0, false, "", expectedHost));
     assertThat(report.unavailablePartitionCount()).isZero();
+  }
+
+  @RepeatedTest(2)
+  void namesAWriterThatOneVoterHasNeverSeen() {
+    startCluster(1);
+    for (int zoneIndex : new int[] {ZONE_A, ZONE_B, ZONE_C}) {
+      SimulatedClient client = startClient();
+      disconnect(client, zoneIndex);
+      LogHistory shard = cluster.getOracle().getLog("shard" + zoneIndex);
+      commitRecords(waitForValue(client.openWriter(shard, 0)), 1);
+    }
+    runMillis(10_000);
+
+    assertThat(measureUsage("", () -> {}).logs())
+        .hasSize(3)
+        .noneMatch(usage -> usage.writerHost().isEmpty());
   }
 
   @RepeatedTest(SEED_COUNT)
