@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.ClusterSettings;
+import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.runtime.Host;
@@ -396,6 +398,77 @@ class FailedNodeScenarioTest extends Scenario {
     commitRecords(writer, RECORD_COUNT);
   }
 
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R21: the first start installs all members of a partition, so it needs every one",
+      withExceptions = AssertionError.class)
+  void clusterStartsWithoutOneNode() {
+    cluster = new SimulatedCluster(scheduler, createSettings(1));
+    network = cluster.getNetwork();
+    log = cluster.getOracle().getLog("ledger");
+
+    cluster.getNode("c0").crash();
+
+    waitUntil(cluster.getNode("a0")::isReady);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value =
+          "R21: a restarted node needs every node that may hold the only other copy of a commit",
+      withExceptions = AssertionError.class)
+  void clusterRestartsWithoutOneNode() {
+    startWriter(1);
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+
+    getVoter(ZONE_A).start();
+    getVoter(ZONE_B).start();
+
+    commitRecords(writer, RECORD_COUNT);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R21: two continuous sources of four installed zones cannot rule out clones",
+      withExceptions = AssertionError.class)
+  void nodeRestartsAsTheSecondOfFiveZonesFails() {
+    startWriter(createSettings(1).withZoneCount(5));
+    stopZone(4);
+    waitForCommitSet(0, 1, 2, 3);
+
+    stopZone(3);
+    restartVoters(ZONE_A);
+
+    commitRecords(writer, RECORD_COUNT);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R21: two continuous sources of five installed zones cannot rule out clones",
+      withExceptions = AssertionError.class)
+  void twoNodesRestartAsTheThirdOfSevenZonesFails() {
+    startWriter(createSettings(1).withZoneCount(7));
+    stopZone(6);
+    stopZone(5);
+    waitForCommitSet(0, 1, 2, 3, 4);
+
+    stopZone(4);
+    restartVoters(ZONE_A, ZONE_B);
+
+    commitRecords(writer, RECORD_COUNT);
+  }
+
+  private void restartVoters(int... zoneIndexes) {
+    for (int zoneIndex : zoneIndexes) {
+      getVoter(zoneIndex).crash();
+      getVoter(zoneIndex).start();
+    }
+  }
+
   private void assertCrashLoopEndsInSubstitution(long gapMillis) {
     startWriter(2);
     SimulatedNode looping = getVoter(ZONE_A);
@@ -413,9 +486,13 @@ class FailedNodeScenarioTest extends Scenario {
     assertThat(getVoter(ZONE_A)).isNotSameAs(looping);
   }
 
-  /** Returns once the controller no longer takes a silent node for a starting one. */
   private void startWriter(int nodesPerZone) {
-    startCluster(nodesPerZone);
+    startWriter(createSettings(nodesPerZone));
+  }
+
+  /** Returns once the controller no longer takes a silent node for a starting one. */
+  private void startWriter(ClusterSettings settings) {
+    startCluster(settings);
     runMillis(11_000);
     writer = openWriter();
     commitRecords(writer, RECORD_COUNT);

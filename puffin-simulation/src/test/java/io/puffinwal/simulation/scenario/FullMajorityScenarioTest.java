@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Zone A has space, and one or both other zones are full. Relays must not bypass their refusals.
@@ -160,6 +163,50 @@ class FullMajorityScenarioTest extends Scenario {
     getVoter(ZONE_A).start();
 
     assertThat(countWindowsStoredInZoneB(writer)).isZero();
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R7: a full node stores one window of each log whose reader needs a relay",
+      withExceptions = AssertionError.class)
+  void relaysForReadersStayWithinTheCapacity() {
+    startCluster(1);
+    expectsProgress = false;
+    List<SimulatedWriter> writers =
+        openAll(
+            startClient(),
+            IntStream.range(0, 40)
+                .mapToObj(index -> cluster.getOracle().getLog("shard-" + index))
+                .toList());
+    writers.forEach(writer -> commitRecords(writer, 1));
+    SimulatedClient reader = startClient();
+    writers.forEach(writer -> reader.tailRecords(writer.getLog(), 0));
+    fillCapacityOfZonesBAndC();
+
+    writers.forEach(writer -> writer.appendRecord(100_000));
+    runMillis(20_000);
+
+    assertThat(List.of(getVoter(ZONE_B), getVoter(ZONE_C)))
+        .allSatisfy(
+            node ->
+                assertThat(node.getDisk().getTotalBytes())
+                    .isLessThanOrEqualTo(cluster.getSettings().store().capacityBytes()));
+  }
+
+  /** Zone A keeps its space, because it neither receives nor copies the filler's records. */
+  private void fillCapacityOfZonesBAndC() {
+    SimulatedWriter filler = openWriter();
+    disconnect(filler.getClient(), ZONE_A);
+    dropMessages(
+        matchType(MessageType.RELAY)
+            .or(matchType(MessageType.RECORDS))
+            .and(matchReceiverZones(ZONE_A)));
+    while (!getVoter(ZONE_B).getStore().isFull() || !getVoter(ZONE_C).getStore().isFull()) {
+      filler.appendRecord(50_000);
+      runMillis(50);
+    }
+    killClient(filler.getClient());
   }
 
   private void startTail() {

@@ -15,6 +15,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The records that no subscriber has received yet stay within the read-ahead limits. */
 @Tag("slow")
@@ -69,6 +72,25 @@ class ReadAheadScenarioTest extends DirectClientScenario {
           return subscribers.stream().noneMatch(subscriber -> subscriber.sequences.isEmpty());
         });
     assertThat(subscribers).allMatch(subscriber -> subscriber.sequences.equals(List.of(0L)));
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "The pages in reserve slots are not charged to the read-ahead budget",
+      withExceptions = AssertionError.class)
+  void queuedPagesStayWithinTheReadAheadLimit() {
+    PuffinClient client = startReader(builder -> builder.setCallbackExecutor(tasks::add));
+    waitForResult(writer.appendRecord(new byte[RECORD_BYTES]));
+    List<CountingSubscriber> subscribers = subscribeToLog(client, STREAM_COUNT);
+    runTasks();
+    subscribers.forEach(subscriber -> subscriber.subscription.request(Long.MAX_VALUE));
+    runTasks();
+    runMillis(20_000);
+
+    // Each queued page is one task of its reader.
+    assertThat((long) tasks.size() * RECORD_BYTES)
+        .isLessThanOrEqualTo(Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16));
   }
 
   @RepeatedTest(1)
