@@ -164,6 +164,42 @@ class ImportIT {
   }
 
   @Test
+  void refusesTokensUpToALastEpochWithoutRecords(@TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("records.jsonl"), formatRecord(0, 9, 0));
+    var source = new CommandRunner(Files.createDirectory(directory.resolve("source")));
+    List<String> dataDirectories = source.startCluster("").findValuesAsText("dataDirectory");
+    try {
+      // Epoch 9 is only in the reservation of "payments", and only in the metadata of "idle".
+      source.runSuccessfully("log import " + file);
+      source.runCommand("log append idle --epoch 7", "a\n").assertExitCode(0);
+      source.runSuccessfully("log recover idle --epoch 9 --yes");
+    } finally {
+      source.stopCluster();
+    }
+    Files.writeString(
+        file,
+        source
+            .runSuccessfully(
+                "node export --directory " + String.join(" --directory ", dataDirectories))
+            .stdout());
+    var target = new CommandRunner(Files.createDirectory(directory.resolve("target")));
+    target.startCluster("");
+    try {
+      target.runSuccessfully("log import " + file);
+
+      for (String name : List.of("idle", "payments")) {
+        target.runCommand("log append " + name + " --epoch 8", "x\n").assertExitCode(1);
+        assertThat(target.runCommand("log append " + name + " --epoch 10", "b\n").stdout())
+            .isEqualTo("1\n");
+        assertThat(target.runCommand("log resolve " + name + " --epoch 9 --sequence 0").stderr())
+            .contains("expired");
+      }
+    } finally {
+      target.stopCluster();
+    }
+  }
+
+  @Test
   void expiresTheSourceEpochsOfACompleteLog(@TempDir Path directory) throws Exception {
     var runner = new CommandRunner(directory);
     runner.startCluster("");

@@ -18,13 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the output of {@code node export} line by line. */
 final class ExportFile implements AutoCloseable {
-  /** A line with a null payload states the end sequence of a log that has no readable records. */
+  /**
+   * A line with a null payload states the end sequence of a log that has no readable records.
+   *
+   * @param lastEpoch 0 in an export of version 0.3.0, which lacks the field
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   @JsonIgnoreProperties(ignoreUnknown = true)
   record Line(
       @Nullable String log,
       @Nullable Long sequence,
       long epoch,
+      long lastEpoch,
       boolean truncated,
       boolean deleted,
       long timestampMillis,
@@ -78,13 +83,14 @@ final class ExportFile implements AutoCloseable {
         }
         previousTimestampMillis = line.timestampMillis;
         long end = line.sequence + (line.payloadBase64 == null ? 0 : 1);
+        long lastEpoch = Math.max(line.epoch, line.lastEpoch);
         ranges.put(
             line.log,
             new Range(
                 range == null ? line.sequence : range.start,
                 end,
                 line.deleted,
-                Math.max(line.epoch, range == null ? 0 : range.lastEpoch)));
+                Math.max(lastEpoch, range == null ? 0 : range.lastEpoch)));
         previousName = line.log;
       }
     }

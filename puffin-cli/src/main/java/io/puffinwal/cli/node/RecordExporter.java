@@ -36,6 +36,8 @@ final class RecordExporter {
    * One line of an export.
    *
    * @param sequence null if no given directory has a metadata entry that lists the segment
+   * @param lastEpoch the last epoch in the log's metadata entry or reservation, which may have no
+   *     record; 0 if no given directory has an entry
    * @param payloadBase64 null in the last line of a log without readable records, which has its end
    *     sequence
    * @param timestampMillis 0 if the record has none
@@ -50,6 +52,7 @@ final class RecordExporter {
       String log,
       @Nullable Long sequence,
       long epoch,
+      long lastEpoch,
       int segmentOrdinal,
       long index,
       boolean committed,
@@ -205,7 +208,13 @@ final class RecordExporter {
                               && archive.hasSegmentsFrom(releasedSequence))
                   != null)) {
         contradiction =
-            exportSegment(id, segmentsById.get(id), releasedSequence, startSequence, replicas);
+            exportSegment(
+                id,
+                segmentsById.get(id),
+                Reservation.getLastEpoch(entry),
+                releasedSequence,
+                startSequence,
+                replicas);
       }
     }
     if (contradiction != null) {
@@ -275,11 +284,13 @@ final class RecordExporter {
   private void exportEndSequence(LogName name, MetadataEntry entry, long endSequence) {
     Segment segment = entry.findOpenSegment();
     if (segment != null) {
+      long lastEpoch = Reservation.getLastEpoch(entry);
       output.accept(
           new ExportedRecord(
               name.toString(),
               endSequence,
-              Reservation.getLastEpoch(entry),
+              /* epoch= */ lastEpoch,
+              lastEpoch,
               segment.ordinal(),
               endSequence - segment.startSequence(),
               /* committed= */ true,
@@ -300,6 +311,7 @@ final class RecordExporter {
               name.toString(),
               deletion.endSequence,
               deletion.epoch,
+              /* lastEpoch= */ deletion.epoch,
               /* segmentOrdinal= */ 0,
               /* index= */ 0,
               /* committed= */ true,
@@ -383,6 +395,7 @@ final class RecordExporter {
   private @Nullable String exportSegment(
       QuorumLogId id,
       @Nullable Segment segment,
+      long lastEpoch,
       long releasedSequence,
       long startSequence,
       List<Replica> replicas) {
@@ -432,6 +445,7 @@ final class RecordExporter {
                         id.name().toString(),
                         segment == null ? null : segment.startSequence() + recordIndex,
                         id.epoch(),
+                        lastEpoch,
                         id.ordinal(),
                         recordIndex,
                         recordIndex < commitEnd,

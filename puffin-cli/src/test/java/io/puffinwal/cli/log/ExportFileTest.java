@@ -34,6 +34,21 @@ class ExportFileTest {
   }
 
   @Test
+  void readsTheGreaterOfEpochAndOptionalLastEpoch(@TempDir Path directory) throws IOException {
+    Path path =
+        Files.writeString(
+            directory.resolve("records.jsonl"),
+            """
+            {"log":"current","sequence":0,"epoch":7,"lastEpoch":9,"payloadBase64":"AQ=="}
+            {"log":"previous","sequence":0,"epoch":7,"payloadBase64":"AQ=="}
+            """);
+
+    assertThat(ExportFile.readRanges(path))
+        .isEqualTo(
+            Map.of("current", new Range(0, 1, false, 9), "previous", new Range(0, 1, false, 7)));
+  }
+
+  @Test
   void readsConcatenatedArraysAndObjects(@TempDir Path directory) throws IOException {
     Path path =
         Files.writeString(

@@ -9,6 +9,7 @@ import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,42 @@ class RestoredOutcomeScenarioTest extends DirectClientScenario {
     assertExpired(client, firstEpoch, lastEpoch);
   }
 
+  /** Each log is the source of the next. The last restore does not state its source's epoch. */
+  @RepeatedTest(2)
+  void restoreWithoutALastSourceEpochSkipsTheEpochsOfRepeatedImports() {
+    startCluster(1);
+    PuffinClient client = connectClient();
+    long sourceEpoch = 1;
+    for (String name : List.of("first", "second", "third")) {
+      waitForResult(connectImporter(name, sourceEpoch).openWriter(name));
+      long epoch = waitForResult(client.openWriter(name)).getEpoch();
+      assertThat(epoch).isGreaterThan(sourceEpoch);
+      sourceEpoch = epoch;
+      runMillis(10_000);
+    }
+    waitForResult(connectImporter(0).openWriter("log"));
+
+    LogWriter writer = waitForResult(client.openWriter("log"));
+
+    assertThat(writer.getEpoch()).isGreaterThan(sourceEpoch);
+    assertExpired(client, sourceEpoch);
+  }
+
+  @RepeatedTest(2)
+  void copiesOfASourceWithALargeTokenGetDisjointEpochs() {
+    startCluster(1);
+    long sourceEpoch = 1L << 61;
+    waitForResult(connectImporter("copy", sourceEpoch).openWriter("copy"));
+    waitForResult(connectImporter(sourceEpoch).openWriter("log"));
+    PuffinClient client = connectClient();
+    long copyEpoch = waitForResult(client.openWriter("copy")).getEpoch();
+    runMillis(10_000);
+
+    assertResolvesAppends(client, waitForResult(client.openWriter("log")));
+
+    assertExpired(client, sourceEpoch + 1_000_000, copyEpoch, copyEpoch + 1000);
+  }
+
   /** A writer of 0.3.0 that forgets a range makes every later epoch resolvable. */
   @RepeatedTest(2)
   void firstOrdinaryOpenRemovesTheRangesOfExpiredEpochs() {
@@ -110,6 +147,20 @@ class RestoredOutcomeScenarioTest extends DirectClientScenario {
     waitForResult(client.openWriter("log"));
 
     assertExpired(client, 1);
+  }
+
+  /** The source's last record has epoch 7, and its last open epoch 9. */
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "An export of version 0.3.0 lacks the epochs after a log's last record",
+      withExceptions = AssertionError.class)
+  void exportWithoutALastEpochRefusesTheSourceTokens() {
+    startCluster(1);
+    waitForResult(connectImporter(7).openWriter("log"));
+
+    assertThatThrownBy(() -> waitForResult(connectClient().openWriter("log", 8)))
+        .hasMessageContaining("fencingEpoch=9");
   }
 
   @RepeatedTest(2)
@@ -198,14 +249,18 @@ class RestoredOutcomeScenarioTest extends DirectClientScenario {
   }
 
   private PuffinClient connectImporter(long lastSourceEpoch) {
+    return connectImporter("log", lastSourceEpoch);
+  }
+
+  private PuffinClient connectImporter(String name, long lastSourceEpoch) {
     SimulatedProcess process = startClient().getProcess();
     return connectClient(
         process,
         network.createEndpoint(process),
         builder ->
             builder
-                .setFirstSequences(Map.of("log", 0L))
-                .setLastSourceEpochs(Map.of("log", lastSourceEpoch)));
+                .setFirstSequences(Map.of(name, 0L))
+                .setLastSourceEpochs(Map.of(name, lastSourceEpoch)));
   }
 
   private void assertResolvesAppends(PuffinClient client, LogWriter writer) {

@@ -21,6 +21,9 @@ final class RestoredEpochs {
 
   private static final long MIN_SKIPPED_EPOCH_COUNT = 1L << 32;
 
+  /** The least distance from the source's last known epoch to a time-based epoch: 64 ms. */
+  private static final long MIN_EPOCH_DISTANCE = 1L << 16;
+
   private RestoredEpochs() {}
 
   /**
@@ -31,11 +34,18 @@ final class RestoredEpochs {
       return 0;
     }
     long firstEpoch = Reservation.getLastEpoch(donor) + 1;
-    long skippedCount =
-        Math.min(
-            MIN_SKIPPED_EPOCH_COUNT + Math.max(0, nowMillis) * SKIPPED_EPOCHS_PER_MILLISECOND,
-            (Long.MAX_VALUE - firstEpoch) / 2);
-    return hasToken ? firstEpoch : firstEpoch + skippedCount;
+    if (hasToken) {
+      return firstEpoch;
+    }
+    long timeBasedEpoch =
+        MIN_SKIPPED_EPOCH_COUNT + Math.max(0, nowMillis) * SKIPPED_EPOCHS_PER_MILLISECOND;
+    // A later restore that does not know this epoch exceeds it only if it is at most
+    // timeBasedEpoch.
+    if (firstEpoch <= timeBasedEpoch - MIN_EPOCH_DISTANCE) {
+      return timeBasedEpoch;
+    }
+    // The sum still grows with nowMillis, so two copies of the source get different epochs.
+    return firstEpoch + Math.min(timeBasedEpoch, (Long.MAX_VALUE - firstEpoch) / 2);
   }
 
   /**
