@@ -277,6 +277,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [import-onto-prefix](import-onto-prefix.md) | 2027-01-09 | An import also reserves the source's epochs in an existing prefix | Holds |
 | [import-onto-complete-log](import-onto-complete-log.md) | 2027-01-09 | An import also reserves the source's epochs in a log that has all records | Holds |
 | [second-import-token](second-import-token.md) | 2027-01-09 | A reservation states the source's last epoch, so an import writes in low epochs | Holds; one case is open |
+| [export-last-epoch](export-last-epoch.md) | 2027-01-09 | Every line of an export states its log's last epoch | Holds; open for files of 0.3.0 |
+| [restore-after-repeated-imports](restore-after-repeated-imports.md) | 2027-01-09 | The first epoch after a restore stays at the time-based value | Holds |
 | [import-above-greatest-token](import-above-greatest-token.md) | 2027-01-09 | An export with an epoch above 2^62 can be imported | Holds |
 | [restores-without-reservation](restores-without-reservation.md) | 2027-01-09 | Writers of 0.3.0 keep a restore's epochs expired. Omitted logs and undeclared restores reuse them | Partly open |
 | [chroot-without-read-permission](chroot-without-read-permission.md) | 2027-01-09 | A rebuild accepts a chroot path that it may not read | Holds |
