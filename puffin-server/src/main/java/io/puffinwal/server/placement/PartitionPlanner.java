@@ -290,8 +290,9 @@ public final class PartitionPlanner {
   }
 
   /**
-   * While a node of the zone is unavailable, only nodes below an even share receive partitions, so
-   * the substitutes that were chosen by load stay.
+   * Moves one partition to the node with the fewest partitions that has space for one. While a node
+   * of the zone is unavailable, only nodes below an even share receive partitions, so the
+   * substitutes that were chosen by load stay.
    */
   private static boolean balancePartition(ZonePlan plan) {
     Predicate<ZonePlan.Node> isEligible =
@@ -302,14 +303,23 @@ public final class PartitionPlanner {
                 && node.assessment.hasFreeSpace();
     boolean isZoneComplete =
         plan.listNodes().stream().allMatch(node -> node.isDraining() || isEligible.test(node));
-    return plan.listNodes().stream()
-        .filter(isEligible)
-        .filter(node -> isZoneComplete || node.partitions.cardinality() < (int) plan.getEvenShare())
-        // At most doubling per round exposes few partitions to a disk that is still slow.
-        .filter(node -> 2 * node.receivedCount <= node.partitions.cardinality())
-        .min(Comparator.comparingInt(node -> node.partitions.cardinality()))
-        .map(receiver -> movePartitionTo(plan, receiver))
-        .orElse(false);
+    List<ZonePlan.Node> receivers =
+        plan.listNodes().stream()
+            .filter(isEligible)
+            .filter(node -> !node.isSkippedReceiver)
+            .filter(
+                node -> isZoneComplete || node.partitions.cardinality() < (int) plan.getEvenShare())
+            // At most doubling per round exposes few partitions to a disk that is still slow.
+            .filter(node -> 2 * node.receivedCount <= node.partitions.cardinality())
+            .sorted(Comparator.comparingInt(node -> node.partitions.cardinality()))
+            .toList();
+    for (ZonePlan.Node receiver : receivers) {
+      if (movePartitionTo(plan, receiver)) {
+        return true;
+      }
+      receiver.isSkippedReceiver = true;
+    }
+    return false;
   }
 
   /** Takes a partition from the fullest donor, preferring one whose history the receiver holds. */

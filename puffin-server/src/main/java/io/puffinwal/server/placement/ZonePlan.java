@@ -37,6 +37,9 @@ final class ZonePlan {
     final BitSet partitions = new BitSet();
     int receivedCount;
 
+    /** True if balancing found no partition for it, so that this plan does not search again. */
+    boolean isSkippedReceiver;
+
     /** The write rate, adjusted for the moves so far as if a node's partitions were equal. */
     private double estimatedBytesPerSecond;
 

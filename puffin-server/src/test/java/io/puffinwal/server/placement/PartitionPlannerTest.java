@@ -159,6 +159,34 @@ class PartitionPlannerTest {
     assertThat(PartitionPlanner.listNodesBelowEvenShare(state)).containsExactly("a2");
   }
 
+  /** Each partition has 10% of the capacity of a1 and a3. */
+  @ParameterizedTest
+  @CsvSource({"10,0", "20,1"})
+  void balancesOntoNextReceiverIfNoPartitionFitsOnFirst(
+      long smallCapacityBytes, int expectedSmallNodePartitionCount) {
+    createCluster(3, 1, 6);
+    List.of("a2", "a3").forEach(this::startNode);
+    setLivePercent("a1", 60);
+    var sizes =
+        listPartitions(state, "a1").stream()
+            .map(partition -> new NodeReport.PartitionSize(partition, 10))
+            .toList();
+    assessments.computeIfPresent("a1", (_, assessment) -> assessment.withPartitionSizes(sizes));
+    assessments.computeIfPresent(
+        "a2", (_, assessment) -> assessment.withCapacityBytes(smallCapacityBytes));
+
+    balanceUntilStable();
+
+    assertThat(countPartitions("a2")).isEqualTo(expectedSmallNodePartitionCount);
+    assertThat(countPartitions("a3")).isEqualTo(2);
+    List<String> nodeIdsWithoutSpace = PartitionPlanner.listNodesWithoutSpace(state, assessments);
+    assertThat(nodeIdsWithoutSpace).containsExactly("a2");
+    assertThat(
+            PartitionPlanner.countPendingMoves(
+                state, nodeId -> !nodeIdsWithoutSpace.contains(nodeId)))
+        .isZero();
+  }
+
   @Test
   void replacesOneOfTwoFullVotersOfPartition() {
     createCluster(3, 2, 16);
