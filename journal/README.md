@@ -379,6 +379,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [decommission-beside-vacancy](decommission-beside-vacancy.md) | 2027-01-09 | A drain ignores vacancies in other partitions | Holds |
 | [drain-without-space](drain-without-space.md) | 2027-01-09 | A drain names the nodes on which no remaining partition fits | Holds |
 | [rebalance-without-space](rebalance-without-space.md) | 2027-01-09 | A rebalance ends and names the nodes without space | Holds |
+| [small-node-blocks-rebalance](small-node-blocks-rebalance.md) | 2027-01-09 | Balancing skips a node on which no partition fits | Holds |
 | [waiting-cases](waiting-cases.md) | 2027-01-09 | Four windows are shorter; the remaining waits follow from the fault model | Holds |
 | [overloaded-substitutions](overloaded-substitutions.md) | 2027-01-09 | In a small simulation, substitutions under overload do not outlast it | Holds |
 | [full-clusters](full-clusters.md) | 2027-01-09 | Partitions move by their measured sizes | Holds |
