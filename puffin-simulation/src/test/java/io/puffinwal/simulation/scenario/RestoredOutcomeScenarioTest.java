@@ -149,6 +149,17 @@ class RestoredOutcomeScenarioTest extends DirectClientScenario {
     assertExpired(client, 1);
   }
 
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "Without setLastSourceEpochs, only the clock bounds the source's epochs",
+      withExceptions = AssertionError.class)
+  void restoreWithoutALastEpochExceedsTheLargeTokensOfItsSource() {
+    PuffinClient client = restoreLog();
+
+    assertThat(waitForResult(client.openWriter("log")).getEpoch()).isGreaterThan(1L << 60);
+  }
+
   /** The source's last record has epoch 7, and its last open epoch 9. */
   @Test
   @ExtendWith(FirstSeedResolver.class)
