@@ -369,30 +369,36 @@ final class RebuildPlanner {
    * A process of release 0.3.0 takes a new incarnation for a successor's, and exits. It keeps its
    * incarnation instead if its disk is given up, which restarts it, if it has not answered, or if
    * its history has every join. It then still rejoins like a restarted disk, and it restarts if it
-   * has used a later state, from which the rebuilt one does not descend.
+   * has used a later state, from which the rebuilt one does not descend. Throws {@link
+   * ClusterOperationException} for a serving process that can keep no incarnation.
    */
   private boolean keepsIncarnation(NodeInfo node, boolean isProven, boolean isGivenUp) {
     if (keepsServing(node.id()) || node.incarnation() == 0) {
       return true;
     }
-    int maxFeatureLevel = node.release().maxFeatureLevel();
+    NodeCopy copy = copyByNodeId.get(node.id());
+    // The merged state can lack the start of a serving process, and thus its release.
+    Release release =
+        copy != null && copy.status == Status.SERVING && copy.stored != null
+            ? copy.stored.state().nodes().getOrDefault(node.id(), node).release()
+            : node.release();
+    int maxFeatureLevel = release.maxFeatureLevel();
     if (maxFeatureLevel < Release.MIN_FEATURE_LEVEL
         || maxFeatureLevel >= Release.RELEASE_031_FEATURE_LEVEL) {
       return false;
     }
-    NodeCopy copy = copyByNodeId.get(node.id());
     if (copy == null) {
       // After a fork, the proof requires an answer from every node that a quorum can include.
       return isGivenUp || isProven;
     }
-    // A node refuses a state that lacks its disk's incarnation.
-    if (copy.status != Status.SERVING || copy.incarnation != node.incarnation()) {
+    if (copy.status != Status.SERVING) {
       return false;
     }
-    if (!isGivenUp && !isInHistoryWithAllJoins(copy.stored)) {
+    if (copy.incarnation != node.incarnation()
+        || (!isGivenUp && !isInHistoryWithAllJoins(copy.stored))) {
       throw new ClusterOperationException(
-          "Node %s runs release %s, and has not detected that another history has completed joins; nothing was changed. Restart it unless it restarts by itself, and run the command again."
-              .formatted(node.id(), node.release().version()));
+          "Node %s runs release %s, and has not detected that the history has forked; nothing was changed. Check that it reaches the other nodes, restart it unless it restarts by itself, and run the command again."
+              .formatted(node.id(), release.version()));
     }
     return true;
   }

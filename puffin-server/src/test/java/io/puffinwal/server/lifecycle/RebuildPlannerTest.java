@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RebuildPlannerTest {
   private static final Release RELEASE_030 = new Release("0.3.0", Release.TIMESTAMP_FEATURE_LEVEL);
@@ -140,6 +142,47 @@ class RebuildPlannerTest {
 
     assertThat(plan.isForked()).isTrue();
     assertThat(plan.state().getNode("c1").incarnation()).isEqualTo(INCARNATION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true"})
+  void waitsForServingNodeOfRelease030WhoseStartTheMergedStateLacks(
+      boolean hasJoins, boolean isDowngraded) {
+    RebuildPlanner planner =
+        createPlannerAfterRestart(
+            hasJoins, isDowngraded ? Release.CURRENT : RELEASE_030, RELEASE_030);
+
+    assertThatThrownBy(() -> planner.createPlan(/* acceptsUnreachable= */ false, Instant.EPOCH))
+        .hasMessageContaining("Node c1 runs release 0.3.0");
+  }
+
+  @Test
+  void endsIncarnationOfServingNodeThatWasUpgradedInAnotherHistory() {
+    RebuildPlan plan =
+        createPlannerAfterRestart(/* hasJoins= */ true, RELEASE_030, Release.CURRENT)
+            .createPlan(/* acceptsUnreachable= */ false, Instant.EPOCH);
+
+    assertThat(plan.state().getNode("c1").incarnation()).isEqualTo(plan.state().version() - 1);
+  }
+
+  /** Node c1 has restarted in a history of its own, which ranks below that of a1 and b1. */
+  private static RebuildPlanner createPlannerAfterRestart(
+      boolean hasJoins, Release previousRelease, Release runningRelease) {
+    ClusterState initial = ClusterStates.createInitial(3, 1, 1);
+    NodeInfo node = initial.getNode("c1").withIncarnation(INCARNATION).withRelease(previousRelease);
+    ClusterState joining = initial.withNode(node);
+    ClusterState joined = ClusterStates.completeJoins(joining, _ -> true);
+    StoredClusterState first = StoredClusterState.createFirst(hasJoins ? joining : joined);
+    StoredClusterState advanced = first.createSuccessor(joined, 1).createSuccessor(joined, 1);
+    NodeInfo restartedNode = node.withIncarnation(INCARNATION + 1).withRelease(runningRelease);
+    StoredClusterState restored = first.createSuccessor(first.state().withNode(restartedNode), 2);
+    SortedMap<String, NodeCopy> copies = new TreeMap<>();
+    copies.put("a1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, advanced, 0));
+    copies.put("b1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, advanced, 0));
+    copies.put(
+        "c1",
+        new NodeCopy(Status.SERVING, /* refusesStore= */ false, INCARNATION + 1, restored, 0));
+    return new RebuildPlanner(copies, Map.of(), restored);
   }
 
   /** Only the history of a1 has joins. */
