@@ -180,12 +180,18 @@ public final class SimulatedCluster {
 
   /** Starts a client process on a new machine. */
   public SimulatedClient startClient(int zoneIndex, Consumer<PuffinClientBuilder> configuration) {
-    SimulatedProcess process = createProcess(new Host("client" + clientCount++, zoneIndex, false));
+    return startClientOnHost(new Host("client" + clientCount++, zoneIndex, false), configuration);
+  }
+
+  /** Starts a client process on {@code host}, which may run other clients. */
+  public SimulatedClient startClientOnHost(Host host, Consumer<PuffinClientBuilder> configuration) {
+    SimulatedProcess process = createProcess(host);
     List<String> endpoints = new ArrayList<>(addresses);
     Collections.shuffle(endpoints, scheduler.getRandom());
     endpointsByHost.put(process.getHost(), endpoints);
     PuffinClientBuilder builder =
-        PuffinClient.createBuilder(String.join(",", endpoints)).setZone(getZoneName(zoneIndex));
+        PuffinClient.createBuilder(String.join(",", endpoints))
+            .setZone(getZoneName(host.zoneIndex()));
     configuration.accept(builder);
     clients.add(
         new SimulatedClient(

@@ -87,6 +87,23 @@ class WriterLinkScenarioTest extends Scenario {
     assertThat(findHealthProblem()).contains("WRITER_DISCONNECTED");
   }
 
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "Any connection from its host counts for a writer of 0.3.0",
+      withExceptions = AssertionError.class)
+  void healthFailsForAWriterThatDeclaresNothingAndSharesItsHost() {
+    SimulatedClient earlierClient = startLegacyWriter().getClient();
+    expectsProgress = false;
+    SimulatedClient client =
+        cluster.startClientOnHost(earlierClient.getProcess().getHost(), _ -> {});
+    dropMessages(matchSender(client).and(matchReceiverZones(ZONE_C)));
+    commitRecords(waitForValue(client.openWriter(cluster.getOracle().getLog("second"), 0)), 1);
+    runMillis(45_000);
+
+    assertThat(findHealthProblem()).contains("WRITER_DISCONNECTED");
+  }
+
   @RepeatedTest(2)
   void healthFailsForAnIdleWriterThatDeclaresNothingUntilItCloses() {
     SimulatedWriter writer = startLegacyWriter();
