@@ -34,6 +34,19 @@ final class LegacyWriterLinksTest {
   }
 
   @Test
+  void acceptsAConnectionWhoseIdHasBeenReplacedBetweenTheChecks() {
+    assertThat(listLinks(WRITER, createCheck(true, createClient("app-1", 8, true)))).isEmpty();
+  }
+
+  @Test
+  void acceptsAConnectionThatHasMissedOneOfTheWritersIds() {
+    var writer =
+        new LegacyClient("app-1", List.of(new WriterId(0, 7, true), new WriterId(0, 8, true)));
+
+    assertThat(listLinks(writer, createCheck(true, WRITER))).isEmpty();
+  }
+
+  @Test
   void acceptsTheWritersIdFromATranslatedAddress() {
     assertThat(listLinks(WRITER, createCheck(true, createClient("gateway", 7, true)))).isEmpty();
   }

@@ -87,21 +87,38 @@ class WriterLinkScenarioTest extends Scenario {
     assertThat(findHealthProblem()).contains("WRITER_DISCONNECTED");
   }
 
+  @RepeatedTest(2)
+  void healthFailsForAWriterThatDeclaresNothingAndSharesItsHost() {
+    verifyDisconnectedOnSharedHost(startLegacyWriter().getClient());
+  }
+
   @Test
   @ExtendWith(FirstSeedResolver.class)
   @ExpectedToFail(
-      value = "Any connection from its host counts for a writer of 0.3.0",
+      value = "A connection without a writer id counts for every writer of 0.3.0 on its host",
       withExceptions = AssertionError.class)
-  void healthFailsForAWriterThatDeclaresNothingAndSharesItsHost() {
+  void healthFailsForAWriterThatDeclaresNothingBesideAConnectionWithoutAWriterId() {
     SimulatedClient earlierClient = startLegacyWriter().getClient();
-    expectsProgress = false;
+    resetConnections(earlierClient);
+
+    verifyDisconnectedOnSharedHost(earlierClient);
+  }
+
+  @RepeatedTest(2)
+  void healthPassesAfterARestartBesideWritersThatDeclareNothingAndShareAHost() {
+    SimulatedClient earlierClient = startLegacyWriter().getClient();
     SimulatedClient client =
         cluster.startClientOnHost(earlierClient.getProcess().getHost(), _ -> {});
-    dropMessages(matchSender(client).and(matchReceiverZones(ZONE_C)));
     commitRecords(waitForValue(client.openWriter(cluster.getOracle().getLog("second"), 0)), 1);
-    runMillis(45_000);
 
-    assertThat(findHealthProblem()).contains("WRITER_DISCONNECTED");
+    getVoter(ZONE_C).crash();
+    getVoter(ZONE_C).start();
+    runMillis(10_000);
+
+    for (int sample = 0; sample < 50; sample++) {
+      assertThat(findHealthProblem()).isNull();
+      runMillis(1000);
+    }
   }
 
   @RepeatedTest(2)
@@ -175,6 +192,17 @@ class WriterLinkScenarioTest extends Scenario {
     runMillis(10_000);
 
     assertThat(findHealthProblem()).contains("cannot reach node " + spare.getId());
+  }
+
+  private void verifyDisconnectedOnSharedHost(SimulatedClient earlierClient) {
+    expectsProgress = false;
+    SimulatedClient client =
+        cluster.startClientOnHost(earlierClient.getProcess().getHost(), _ -> {});
+    dropMessages(matchSender(client).and(matchReceiverZones(ZONE_C)));
+    commitRecords(waitForValue(client.openWriter(cluster.getOracle().getLog("second"), 0)), 1);
+    runMillis(45_000);
+
+    assertThat(findHealthProblem()).contains("WRITER_DISCONNECTED");
   }
 
   private void resetConnections(SimulatedClient client) {
