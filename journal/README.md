@@ -247,6 +247,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [oversized-consumer-migration](oversized-consumer-migration.md) | 2027-01-09 | An oversized change fails alone, and an upgrade that cannot fit is refused | Holds |
 | [delayed-rebuild-write](delayed-rebuild-write.md) | 2027-01-09 | The oracle treats a delayed rebuild as a restore, and a repeated initialization as another cluster | Holds |
 | [rebuild-ends-earlier-release](rebuild-ends-earlier-release.md) | 2027-01-09 | A node of 0.3.0 keeps its incarnation in a rebuild, or the rebuild waits for its restart | Holds |
+| [rebuild-ends-restarted-node](rebuild-ends-restarted-node.md) | 2027-01-09 | A rebuild waits for a node of 0.3.0 that has restarted in a fork | Holds |
 | [simulated-initialization](simulated-initialization.md) | 2027-01-09 | The simulated operator initializes again only on the advice of the rebuild command | Holds |
 | [stale-marks-stop-new-cluster](stale-marks-stop-new-cluster.md) | 2027-01-09 | `cluster init` resets the disk marks of an earlier cluster | Holds |
 | [cursors-after-a-fork](cursors-after-a-fork.md) | 2027-01-09 | Giving up a history gives every consumer a new id | Holds |
@@ -384,6 +385,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [overloaded-substitutions](overloaded-substitutions.md) | 2027-01-09 | In a small simulation, substitutions under overload do not outlast it | Holds |
 | [full-clusters](full-clusters.md) | 2027-01-09 | Partitions move by their measured sizes | Holds |
 | [writer-lacks-zone](writer-lacks-zone.md) | 2027-01-09 | Writers declare the voters that they cannot reach, and nodes compare the connections of older ones | Holds |
+| [health-with-shared-host](health-with-shared-host.md) | 2027-01-09 | Another writer's connection does not count for a writer of 0.3.0; one without a writer id still does | Holds |
 | [full-voter-keeps-tombstones](full-voter-keeps-tombstones.md) | 2027-01-09 | Tombstones do not wait for replicas that exceed a voter's heap | Holds |
 | [health-under-load](health-under-load.md) | 2027-01-09 | A single missed record restarts no wait for synchronization | Holds |
 | [discarded-join-sources](discarded-join-sources.md) | 2027-01-09 | A join restarts at once if only silent sources are pending | Holds |

@@ -19,7 +19,7 @@ Any principal with `write` can make health fail for as long as it is connected.
 
 **Clients of 0.3.0** declare nothing, so nodes compare their connections instead. Such a client reconnects to a failed node by itself, pings every 5 s, and sends its slot bindings and lease renewals to all voters.
 Each node lists in `NodeCheck` the hosts of those clients that it has heard within 7.5 s, with the ids of their streams and lease sets. Health fails if one node has received such an id within 45 s,
-and a voter of that partition has neither that host nor that id. The host alone would fail for ever behind an address translation, and the id alone for 30 s after every restart.
+and a voter of that partition has neither that host nor that id. The host alone would fail for ever behind an address translation, and the id alone for 30 s after every restart. [Since narrowed](health-with-shared-host.md) for shared hosts.
 A node that is near its connection limit, or has over 16,384 entries, is not judged, and neither is a node of 0.3.0. The `puffin` command of 0.3.0 ignores all of this.
 
 A first version began to record at `IdentifyClient`, and a real client of 0.3.0 passed 5 of 11 checks, because it binds its slots before that.
