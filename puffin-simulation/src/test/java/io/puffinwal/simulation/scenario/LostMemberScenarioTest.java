@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R20: the joins after {@code trust-disks} has marked the missing voter of zone A as lost. */
 @Tag("slow")
@@ -42,6 +45,27 @@ class LostMemberScenarioTest extends Scenario {
 
     commitRecords(writer, RECORD_COUNT);
     assertThat(getMember(ZONE_C).isVoter()).isFalse();
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R20: the substitute's join erases the loss of a node that stays in the commit set",
+      withExceptions = AssertionError.class)
+  void partitionResumesAfterARestartBetweenTheSecondAndThirdJoin() {
+    SimulatedNode missing = restartClusterWithoutVoterOfZoneA();
+    Runnable resumeJoins = suspendJoins(ZONE_C);
+    trustRunningNodes(missing);
+    runMillis(15_000);
+
+    cluster.listNodes().stream().filter(SimulatedNode::isUp).forEach(SimulatedNode::losePower);
+    resumeJoins.run();
+    cluster.listNodes().stream().filter(node -> node != missing).forEach(SimulatedNode::start);
+    runMillis(15_000);
+
+    assertThat(String.valueOf(cluster.getOperator().findHealthProblem()))
+        .doesNotContain("SOURCE_MISSING");
+    commitRecords(writer, RECORD_COUNT);
   }
 
   /** Returns the node that stays down. */
