@@ -44,19 +44,29 @@ public final class SourceRouter {
 
   /** Returns true if the source answers, directly or through a forwarder. Starts due probes. */
   boolean isReachable(String sourceId) {
+    if (isControlChannelResponsive(sourceId)) {
+      routeBySourceId.remove(sourceId);
+      return true;
+    }
+    return findForwarder(sourceId) != null;
+  }
+
+  /** Returns true if the source answers on its direct CONTROL connection. */
+  public boolean isControlChannelResponsive(String sourceId) {
     // An unused channel counts as responsive, and an idle one is probed only once per second.
     NodeChannel channel = context.peers().getChannel(sourceId, TrafficClass.CONTROL);
     channel.connect();
     channel.expectMessage();
-    if (channel.isResponsive()) {
-      routeBySourceId.remove(sourceId);
-      return true;
-    }
+    return channel.isResponsive();
+  }
+
+  /** Returns the node that reached the source in the last probe, or null. Starts due probes. */
+  public @Nullable String findForwarder(String sourceId) {
     Route route = routeBySourceId.computeIfAbsent(sourceId, _ -> new Route(computeProbeNanos()));
     if (!route.isProbing && context.loop().getNanoTime() - route.nextProbeNanos >= 0) {
       probeSource(sourceId, route);
     }
-    return route.forwarderId != null;
+    return route.forwarderId;
   }
 
   /** Returns the node that is to receive a request for the source: itself, or a forwarder. */

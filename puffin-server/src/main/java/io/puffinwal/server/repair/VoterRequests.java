@@ -1,5 +1,6 @@
 package io.puffinwal.server.repair;
 
+import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the requests that tombstones wait for (R15), through a third zone while the link to their
@@ -19,9 +21,16 @@ final class VoterRequests {
   /** The controller removes a failed voter earlier, so its failure causes no probes from here. */
   private static final Duration FORWARDING_DELAY = Duration.ofSeconds(5);
 
+  /** Only a large request can show that stalls have ended, so direct requests resume after this. */
+  private static final Duration STALL_RETENTION = Duration.ofSeconds(30);
+
+  /** Failures of a BULK connection while CONTROL answered, as when a link drops large packets. */
+  private record StallPeriod(long firstNanos, long lastNanos) {}
+
   private final NodeContext context;
   private final SourceRouter router;
   private final Map<String, Long> silenceStartNanosByNodeId = new HashMap<>();
+  private final Map<String, StallPeriod> stallPeriodByNodeId = new HashMap<>();
 
   VoterRequests(NodeContext context) {
     this.context = context;
@@ -29,6 +38,10 @@ final class VoterRequests {
   }
 
   boolean isDirectlyReachable(String nodeId) {
+    return isBulkChannelResponsive(nodeId) && findForwarderAfterStalls(nodeId) == null;
+  }
+
+  private boolean isBulkChannelResponsive(String nodeId) {
     NodeChannel channel = context.peers().getChannel(nodeId, TrafficClass.BULK);
     channel.connect();
     if (channel.isResponsive()) {
@@ -49,11 +62,46 @@ final class VoterRequests {
         recipientId,
         TrafficClass.BULK,
         recipientId.equals(nodeId) ? request : ProbeNode.wrapRequest(nodeId, request),
-        callback);
+        response -> {
+          if (response instanceof Failure && recipientId.equals(nodeId)) {
+            recordStall(nodeId);
+          }
+          callback.accept(response);
+        });
+  }
+
+  /** Ignores a failure that the node has sent, and one that affects CONTROL too. */
+  private void recordStall(String nodeId) {
+    if (!context.peers().getChannel(nodeId, TrafficClass.BULK).isResponsive()
+        && router.isControlChannelResponsive(nodeId)) {
+      long nowNanos = context.loop().getNanoTime();
+      StallPeriod period = findStallPeriod(nodeId);
+      stallPeriodByNodeId.put(
+          nodeId, new StallPeriod(period == null ? nowNanos : period.firstNanos(), nowNanos));
+    }
+  }
+
+  private @Nullable StallPeriod findStallPeriod(String nodeId) {
+    long nowNanos = context.loop().getNanoTime();
+    return stallPeriodByNodeId.computeIfPresent(
+        nodeId,
+        (_, period) -> nowNanos - period.lastNanos() < STALL_RETENTION.toNanos() ? period : null);
+  }
+
+  /** A stalled channel is responsive after each reconnection, so its silence is never long. */
+  private @Nullable String findForwarderAfterStalls(String nodeId) {
+    StallPeriod period = findStallPeriod(nodeId);
+    return period != null && period.lastNanos() - period.firstNanos() >= FORWARDING_DELAY.toNanos()
+        ? router.findForwarder(nodeId)
+        : null;
   }
 
   private String selectRecipient(String nodeId) {
-    if (isDirectlyReachable(nodeId)) {
+    String forwarderId = findForwarderAfterStalls(nodeId);
+    if (forwarderId != null) {
+      return forwarderId;
+    }
+    if (isBulkChannelResponsive(nodeId)) {
       return nodeId;
     }
     long nowNanos = context.loop().getNanoTime();

@@ -7,8 +7,10 @@ import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.SimulatedConnection;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
@@ -140,6 +142,31 @@ class TombstoneExpiryScenarioTest extends Scenario {
 
     resumeQueries.run();
     waitUntil(() -> findReplica(getVoter(ZONE_A), append) == null);
+  }
+
+  /** As with a wrong MTU, handshakes and pings pass until a connection carries a large message. */
+  @RepeatedTest(SEED_COUNT)
+  void tombstoneExpiresWhileDigestsStallTheConnectionsBetweenTwoZones() {
+    startCluster(1);
+    AppendHistory append = commitRecords(openWriter(), 1).getFirst();
+    Set<Host> hosts = Set.of(getVoter(ZONE_A).getHost(), getVoter(ZONE_B).getHost());
+    Set<SimulatedConnection> stalledConnections = new HashSet<>();
+    dropMessages(
+        delivery -> {
+          if (delivery.getProtocolType() == MessageType.COMPARE_DIGESTS
+              && hosts.contains(delivery.sender().getHost())
+              && hosts.contains(delivery.receiver().getHost())) {
+            stalledConnections.add(delivery.connection());
+          }
+          return stalledConnections.contains(delivery.connection());
+        });
+
+    takeOverAndTruncate(startClient());
+    runMillis(25_000);
+    assertThat(cluster.getOperator().findHealthProblem()).contains("NOT_SYNCHRONIZED");
+
+    waitUntil(
+        () -> cluster.listNodes().stream().allMatch(node -> findReplica(node, append) == null));
   }
 
   private void disconnectVotersOfZonesAAndB() {
