@@ -20,7 +20,7 @@ No stored or sent field changes. A joiner of 0.3.0 does not check the condition,
 also delays the substitutes, until they can complete a quorum.
 
 **Remaining.** After a join that completes a quorum, the lost node stays in the commit set until the next barrier, like any dead node. A further restart in that interval waits for it;
-see [waiting-cases](waiting-cases.md).
+see [restart-after-trust-disks](restart-after-trust-disks.md) and [waiting-cases](waiting-cases.md).
 
 **Rejected,** on paper:
 
