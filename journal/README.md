@@ -371,6 +371,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [joins-without-zookeeper](joins-without-zookeeper.md) | 2027-01-09 | Peers record the joins of a node without ZooKeeper | Holds |
 | [forwarded-join-reads](forwarded-join-reads.md) | 2027-01-09 | Joins read through a third zone across a failed link | Holds |
 | [tombstones-across-a-failed-link](tombstones-across-a-failed-link.md) | 2027-01-09 | The requests that tombstones wait for go through a third zone | Holds |
+| [tombstones-across-an-mtu-fault](tombstones-across-an-mtu-fault.md) | 2027-01-09 | Repeated stalls of a BULK connection also start the forwarding | Holds |
+| [restart-after-trust-disks](restart-after-trust-disks.md) | 2027-01-09 | A restart before the last join waits again for a lost node | Open |
 | [lost-member-replaced-first](lost-member-replaced-first.md) | 2027-01-09 | A substitute does not erase a loss that later joins depend on | Holds |
 | [drained-standbys](drained-standbys.md) | 2027-01-09 | A drained node is the last resort for a quorum | Holds |
 | [outdated-voters](outdated-voters.md) | 2027-01-09 | A node that stores no new cluster state for 10 s is down | Holds |
