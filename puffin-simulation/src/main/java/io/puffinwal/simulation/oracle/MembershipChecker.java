@@ -25,11 +25,17 @@ final class MembershipChecker {
 
   private record Vacancy(int partition, String nodeId, long memberId) {}
 
+  /**
+   * Applies to states from {@code minVersion} on, because a restore can undo the rebuild that set
+   * it.
+   */
+  private record RequiredCommits(long minVersion, List<CommittedPosition> positions) {}
+
   private final Oracle oracle;
   private final Map<Integer, List<QuorumLogHistory>> logsByPartition = new HashMap<>();
 
-  /** The commit positions that were known when each member stopped voting. */
-  private final Map<Vacancy, List<CommittedPosition>> commitsByVacancy = new HashMap<>();
+  /** The commit positions that were known when each member stopped voting, oldest first. */
+  private final Map<Vacancy, List<RequiredCommits>> commitsByVacancy = new HashMap<>();
 
   /** A version has several states only after the metadata store was restored. */
   private final Map<Long, List<ClusterState>> statesByVersion = new HashMap<>();
@@ -183,8 +189,8 @@ final class MembershipChecker {
                     .anyMatch(
                         head -> !head.getMembership(partitionIndex).members().contains(member));
         if (isNewVacancy) {
-          commitsByVacancy.put(
-              new Vacancy(partition, member.nodeId(), member.memberId()), listCommits(partition));
+          recordVacancy(
+              new Vacancy(partition, member.nodeId(), member.memberId()), rebuilt.version());
         }
       }
     }
@@ -249,10 +255,25 @@ final class MembershipChecker {
             .forEach(voter -> checkCommitsAreHeld(voter.nodeId(), "finished a barrier", vacancy));
       }
       if ((before.isVoter() || isJoin) && !after.isVoter()) {
-        commitsByVacancy.put(
-            new Vacancy(partition, after.nodeId(), after.memberId()), listCommits(partition));
+        recordVacancy(
+            new Vacancy(partition, after.nodeId(), after.memberId()), /* minVersion= */ 0);
       }
     }
+  }
+
+  private void recordVacancy(Vacancy vacancy, long minVersion) {
+    commitsByVacancy
+        .computeIfAbsent(vacancy, key -> new ArrayList<>())
+        .add(new RequiredCommits(minVersion, listCommits(vacancy.partition)));
+  }
+
+  private List<CommittedPosition> getRequiredCommits(Vacancy vacancy) {
+    long version = Objects.requireNonNull(state).version();
+    return commitsByVacancy.getOrDefault(vacancy, List.of()).reversed().stream()
+        .filter(commits -> commits.minVersion <= version)
+        .findFirst()
+        .map(RequiredCommits::positions)
+        .orElse(List.of());
   }
 
   private List<CommittedPosition> listCommits(int partition) {
@@ -272,7 +293,7 @@ final class MembershipChecker {
     if (disk.isDamagedAfterIncarnation) {
       return;
     }
-    for (CommittedPosition commit : commitsByVacancy.getOrDefault(vacancy, List.of())) {
+    for (CommittedPosition commit : getRequiredCommits(vacancy)) {
       QuorumLogId id = commit.log.id;
       ReplicaState durable = disk.getDurableState(id);
       oracle.require(
