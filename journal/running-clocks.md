@@ -17,6 +17,7 @@ A path whose round trip always exceeds 0.5 s yields no conclusive estimate, and 
 `TimestampScenarioTest` used such a jump to create a leading record, so its set-up now drops the owner's queries meanwhile. An append between a jump of both clocks and the answer still gets a future timestamp,
 which later records repeat: locally that jump equals a pause, after which the new time is right. `firstAppendAfterAJumpOfBothClocksHasTheCurrentTime` is expected to fail.
 The first fix also believed a wall clock that went back during a pause. It no longer does; a step back by less than the pause still resembles a jump of the monotonic clock, and costs the first records at most that step.
+A third tester (a model) showed that case, in which 0.3.0 is right. The fix stays, because a jump of the monotonic clock shifted every later record; `shortStepOfTheWallClockInAPauseShiftsNoTimestamp` is expected to fail.
 
 **Rejected.** The minimum of both clocks at every append would give an idle log a stale timestamp after a step of the wall clock, the more common fault. One correction for all logs would shift an epoch that had opened after the jump.
 

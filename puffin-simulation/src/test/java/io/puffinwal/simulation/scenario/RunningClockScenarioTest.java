@@ -91,6 +91,21 @@ class RunningClockScenarioTest extends DirectClientScenario {
     assertAppendHasCurrentTime();
   }
 
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "A step back by less than a pause resembles a jump of the monotonic clock",
+      withExceptions = AssertionError.class)
+  void shortStepOfTheWallClockInAPauseShiftsNoTimestamp() {
+    startWriter();
+    process.pause();
+    runMillis(4_000);
+    process.shiftWallClock(Duration.ofSeconds(-3));
+    process.resume();
+
+    assertAppendHasCurrentTime();
+  }
+
   @RepeatedTest(2)
   void stepOfTheWallClockShiftsNoTimestamp() {
     startWriter();
