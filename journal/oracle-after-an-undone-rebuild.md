@@ -7,6 +7,8 @@
 **Cause.** The oracle was wrong. At the rebuild it required every commit so far of a0's next join, which is right in the rebuilt history, where the join must read again. It kept that requirement after the restore,
 although R18 requires there only what was committed before a0 stopped voting.
 
-**Fix.** A requirement that a rebuild sets applies to states from that rebuild's version on. Earlier states keep the previous one.
+**Fix.** A requirement that a rebuild sets exempts the joins at generations that were written before it. Those keep the previous one.
 
-**Test.** That seed on that commit fails without the change and passes with it. Any later change of the product gives the seed another schedule.
+**Failed attempt.** The first fix exempted every state below the rebuild's version. An independent reviewer (a model) agreed that the product was safe, but showed that this also exempts joins that read after the rebuild, and wrote the stricter rule.
+
+**Test.** `UndoneRebuildOracleTest`. The seed itself passes on that commit with the change; any later change of the product gives it another schedule.

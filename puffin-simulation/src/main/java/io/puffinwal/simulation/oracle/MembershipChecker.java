@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +27,10 @@ final class MembershipChecker {
   private record Vacancy(int partition, String nodeId, long memberId) {}
 
   /**
-   * Applies to states from {@code minVersion} on, because a restore can undo the rebuild that set
-   * it.
+   * A join or barrier at one of {@code exemptGenerations} may have read its sources before the
+   * rebuild that recorded {@code positions}, because a restore can undo that rebuild.
    */
-  private record RequiredCommits(long minVersion, List<CommittedPosition> positions) {}
+  private record RequiredCommits(Set<Long> exemptGenerations, List<CommittedPosition> positions) {}
 
   private final Oracle oracle;
   private final Map<Integer, List<QuorumLogHistory>> logsByPartition = new HashMap<>();
@@ -190,7 +191,8 @@ final class MembershipChecker {
                         head -> !head.getMembership(partitionIndex).members().contains(member));
         if (isNewVacancy) {
           recordVacancy(
-              new Vacancy(partition, member.nodeId(), member.memberId()), rebuilt.version());
+              new Vacancy(partition, member.nodeId(), member.memberId()),
+              collectEarlierGenerations(partition, rebuilt));
         }
       }
     }
@@ -246,31 +248,40 @@ final class MembershipChecker {
       if (isJoin) {
         oracle.countPathIf(!before.nodeId().equals(after.nodeId()), RarePath.VOTER_REPLACED);
         logsByPartition.getOrDefault(partition, List.of()).forEach(log -> checkOwners(log, next));
-        checkCommitsAreHeld(after.nodeId(), "joined", vacancy);
+        checkCommitsAreHeld(after.nodeId(), "joined", vacancy, previous.generation());
       }
       if (previous.isInCommitSet(zoneIndex) && !next.isInCommitSet(zoneIndex)) {
         oracle.countPath(RarePath.BARRIER_COMPLETED);
         next.members().stream()
             .filter(Member::isVoter)
-            .forEach(voter -> checkCommitsAreHeld(voter.nodeId(), "finished a barrier", vacancy));
+            .forEach(
+                voter ->
+                    checkCommitsAreHeld(
+                        voter.nodeId(), "finished a barrier", vacancy, previous.generation()));
       }
       if ((before.isVoter() || isJoin) && !after.isVoter()) {
-        recordVacancy(
-            new Vacancy(partition, after.nodeId(), after.memberId()), /* minVersion= */ 0);
+        recordVacancy(new Vacancy(partition, after.nodeId(), after.memberId()), Set.of());
       }
     }
   }
 
-  private void recordVacancy(Vacancy vacancy, long minVersion) {
-    commitsByVacancy
-        .computeIfAbsent(vacancy, key -> new ArrayList<>())
-        .add(new RequiredCommits(minVersion, listCommits(vacancy.partition)));
+  private Set<Long> collectEarlierGenerations(int partition, ClusterState rebuilt) {
+    return statesByVersion.values().stream()
+        .flatMap(List::stream)
+        .filter(written -> !written.equals(rebuilt))
+        .map(written -> written.getMembership(partition).generation())
+        .collect(Collectors.toSet());
   }
 
-  private List<CommittedPosition> getRequiredCommits(Vacancy vacancy) {
-    long version = Objects.requireNonNull(state).version();
+  private void recordVacancy(Vacancy vacancy, Set<Long> exemptGenerations) {
+    commitsByVacancy
+        .computeIfAbsent(vacancy, key -> new ArrayList<>())
+        .add(new RequiredCommits(exemptGenerations, listCommits(vacancy.partition)));
+  }
+
+  private List<CommittedPosition> getRequiredCommits(Vacancy vacancy, long generation) {
     return commitsByVacancy.getOrDefault(vacancy, List.of()).reversed().stream()
-        .filter(commits -> commits.minVersion <= version)
+        .filter(commits -> !commits.exemptGenerations.contains(generation))
         .findFirst()
         .map(RequiredCommits::positions)
         .orElse(List.of());
@@ -287,13 +298,13 @@ final class MembershipChecker {
    * After a join or a barrier, later joins read {@code nodeId} instead of the vacated member, so it
    * must hold what that member's acknowledgements proved.
    */
-  private void checkCommitsAreHeld(String nodeId, String action, Vacancy vacancy) {
+  private void checkCommitsAreHeld(String nodeId, String action, Vacancy vacancy, long generation) {
     DiskHistory disk = oracle.getLatestDisk(nodeId);
     // The write of a join may apply after its process has died and a fault has struck the disk.
     if (disk.isDamagedAfterIncarnation) {
       return;
     }
-    for (CommittedPosition commit : getRequiredCommits(vacancy)) {
+    for (CommittedPosition commit : getRequiredCommits(vacancy, generation)) {
       QuorumLogId id = commit.log.id;
       ReplicaState durable = disk.getDurableState(id);
       oracle.require(
