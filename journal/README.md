@@ -348,6 +348,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [tail-stays-on-a-slow-voter](tail-stays-on-a-slow-voter.md) | 2027-01-09 | A tail on a saturated connection uses up its credit and tries the next voter | Holds |
 | [large-push-on-a-slow-link](large-push-on-a-slow-link.md) | 2027-01-09 | A tail keeps a push that is still arriving | Holds |
 | [closed-client-class-loader](closed-client-class-loader.md) | 2027-01-09 | A closed client releases its class loader | Holds |
+| [admin-endpoint-outlives-tls](admin-endpoint-outlives-tls.md) | 2027-01-09 | A node closes its admin endpoint before it releases its TLS contexts | Holds |
 | [eviction-storm](eviction-storm.md) | 2027-01-09 | Evicted busy clients back off | Holds |
 | [trimmed-large-records](trimmed-large-records.md) | 2027-01-09 | A clipped extent is measured in the background, so truncated bytes become free whatever their neighbors' sizes | Holds |
 | [large-record-reads](large-record-reads.md) | 2027-01-09 | A read that exceeds its reservation queues again at its real size | Holds |

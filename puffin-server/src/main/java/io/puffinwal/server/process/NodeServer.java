@@ -67,6 +67,9 @@ public final class NodeServer implements AutoCloseable {
   /** Confined to the loop; null until the store is open. */
   private @Nullable Components components;
 
+  /** Closed before the loop stops, which releases the TLS contexts that it uses. */
+  private @Nullable AdminServer adminServer;
+
   private volatile AccessPolicy accessPolicy;
   private boolean isClosed;
 
@@ -125,6 +128,9 @@ public final class NodeServer implements AutoCloseable {
     CompletableFuture.anyOf(nodeStopped, termination)
         .completeOnTimeout(this, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
+    if (adminServer != null) {
+      adminServer.close();
+    }
     runtime.close();
     for (AutoCloseable resource : resources) {
       try {
@@ -144,11 +150,11 @@ public final class NodeServer implements AutoCloseable {
     if (tls != null) {
       ConfigFiles.requireNodeCertificate(config, tls.getFiles());
     }
-    resources.push(
+    adminServer =
         AdminServer.start(
             config.adminAddress(),
             config.isAdminTlsEnabled() ? tls : null,
-            new AdminRoutes(runtime, new AdminView())));
+            new AdminRoutes(runtime, new AdminView()));
     ProcessBudget budget = StartChecks.computeBudget(config);
     CompletableFuture<Void> warmUp =
         CompletableFuture.runAsync(() -> runWarmUp(workload), Thread::startVirtualThread);

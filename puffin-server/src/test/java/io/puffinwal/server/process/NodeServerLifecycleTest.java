@@ -9,14 +9,20 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -43,6 +49,30 @@ class NodeServerLifecycleTest {
   @AfterEach
   void closeCluster() throws IOException {
     cluster.close();
+  }
+
+  /** The end of the loop releases the TLS contexts that the admin endpoint also uses. */
+  @Test
+  void closesTheAdminEndpointBeforeTheLoopEnds() throws Exception {
+    NodeConfig config = cluster.loadConfig("a1");
+    InetSocketAddress adminAddress = Addresses.resolve(config.adminAddress());
+    Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+    NodeServer server = cluster.startNode(config);
+    List<Thread> loopThreads =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(thread -> !earlierThreads.contains(thread))
+            .filter(thread -> thread.getName().startsWith("puffin-node"))
+            .toList();
+    assertThat(loopThreads).isNotEmpty();
+
+    try (Socket socket = new Socket()) {
+      Thread.startVirtualThread(server::close);
+      for (Thread thread : loopThreads) {
+        thread.join();
+      }
+
+      assertThatThrownBy(() -> socket.connect(adminAddress)).isInstanceOf(ConnectException.class);
+    }
   }
 
   @Test
