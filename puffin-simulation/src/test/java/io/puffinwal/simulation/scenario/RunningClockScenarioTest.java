@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -130,6 +132,46 @@ class RunningClockScenarioTest extends DirectClientScenario {
     assertThat(measureErrorMillis()).isBetween(-2_000L, 0L);
   }
 
+  @RepeatedTest(2)
+  void jumpOfTheMonotonicClockAfterTheGrantsOfAnOpenShiftsNoTimestamp() {
+    startWriter();
+    openSecondLog(MessageType.APPEND, () -> stepMonotonicClock(Duration.ofSeconds(4)));
+
+    assertAppendHasCurrentTime();
+  }
+
+  @RepeatedTest(2)
+  void jumpOfTheMonotonicClockBeforeTheGrantsOfAnOpenShiftsNoTimestamp() {
+    startWriter();
+    // No query replaces the first open's estimate, as if the grants had arrived before its result.
+    Runnable stopDropping = dropMessages(matchType(MessageType.GET_STATUS));
+    openSecondLog(MessageType.SEAL, () -> stepMonotonicClock(Duration.ofSeconds(4)));
+    stopDropping.run();
+
+    assertAppendHasCurrentTime();
+  }
+
+  @RepeatedTest(2)
+  void openAdoptsTheCorrectionThatFollowedItsGrants() {
+    startWriter();
+    openSecondLog(MessageType.APPEND, () -> suspendProcess(Duration.ofSeconds(3)));
+
+    assertAppendHasCurrentTime();
+  }
+
+  /** Runs {@code clockFault} while the open waits for its requests of {@code delayedType}. */
+  private void openSecondLog(MessageType delayedType, Runnable clockFault) {
+    runMillis(500);
+    HeldMessages requests = holdMessages(matchType(delayedType));
+    CompletableFuture<LogWriter> open = client.openWriter("second");
+    runMillis(100);
+    clockFault.run();
+    runMillis(300);
+    assertThat(open).isNotDone();
+    requests.release();
+    writer = waitForResult(open);
+  }
+
   private void startWriter() {
     startCluster(1);
     scheduler.skipWallClockTime(Duration.ofDays(2));
@@ -158,7 +200,9 @@ class RunningClockScenarioTest extends DirectClientScenario {
   private long measureErrorMillis() {
     long nowMillis = scheduler.getWallClockNanos() / 1_000_000;
     long sequence = waitForResult(writer.appendRecord(new byte[1]));
-    var records = waitForResult(client.openReader("log").readRecords(sequence, sequence + 1, 1000));
+    var records =
+        waitForResult(
+            client.openReader(writer.getName()).readRecords(sequence, sequence + 1, 1000));
     return records.getFirst().timestampMillis() - nowMillis;
   }
 }

@@ -115,8 +115,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   public synchronized void enableTimestamps(LogClock clock, long minMillis) {
     hasTimestamps = true;
     clockStartMillis = clock.startMillis();
-    long loopNanos = context.cluster().getLoop().getNanoTime();
-    clockStartNanos = context.clock().convertTime(loopNanos) - (loopNanos - clock.startNanos());
+    clockStartNanos = clock.startNanos();
     lastTimestampMillis = minMillis;
     commits.timestampBytes = Long.BYTES;
   }
@@ -131,16 +130,16 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** Implements {@link LogWriter#appendRecord} for valid arguments. Thread-safe. */
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
-    long timeMillis = computeTimeMillis(context.cluster().getLoop().getNanoTime());
+    long timeMillis = computeTimeMillis(context.clock().getNanoTime());
     return appendRecord(buffer, offset, length, timeMillis, callback);
   }
 
-  private long computeTimeMillis(long loopNanos) {
-    return clockStartMillis + computeElapsedMillis(loopNanos);
+  private long computeTimeMillis(long steadyNanos) {
+    return clockStartMillis + computeElapsedMillis(steadyNanos);
   }
 
-  private long computeElapsedMillis(long loopNanos) {
-    return (context.clock().convertTime(loopNanos) - clockStartNanos) / LogClock.NANOS_PER_MILLI;
+  private long computeElapsedMillis(long steadyNanos) {
+    return (steadyNanos - clockStartNanos) / LogClock.NANOS_PER_MILLI;
   }
 
   /** R28: the record gets the greater of {@code timeMillis} and its predecessor's. Thread-safe. */

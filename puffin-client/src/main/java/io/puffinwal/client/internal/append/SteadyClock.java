@@ -22,8 +22,12 @@ public final class SteadyClock {
     sample = new Sample(loopNanos, loop.getWallClockTime().toEpochMilli(), loopNanos);
   }
 
-  /** Returns this clock's time, given the loop's current one. Thread-safe. */
-  long convertTime(long loopNanos) {
+  /** Returns this clock's current time. Thread-safe. */
+  public long getNanoTime() {
+    return convertTime(loop.getNanoTime());
+  }
+
+  private long convertTime(long loopNanos) {
     Sample last = sample;
     long elapsedNanos = loopNanos - last.loopNanos;
     if (elapsedNanos > TOLERANCE_NANOS) {

@@ -64,7 +64,7 @@ final class ClockCorrector implements Watcher {
     GetStatus request =
         new GetStatus(cluster.getState().getMetadataLogId(name), cluster.getTombstoneGeneration());
     new ClockQuery(
-            cluster,
+            context,
             operation,
             request,
             estimate -> {

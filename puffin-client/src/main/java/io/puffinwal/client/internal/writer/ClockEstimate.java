@@ -3,7 +3,6 @@ package io.puffinwal.client.internal.writer;
 import io.puffinwal.client.internal.append.LogClock;
 import io.puffinwal.client.internal.quorum.Vote;
 import io.puffinwal.protocol.message.StatusResponse;
-import io.puffinwal.runtime.EventLoop;
 import java.time.Instant;
 import java.time.temporal.ChronoField;
 import java.util.Arrays;
@@ -30,18 +29,20 @@ record ClockEstimate(LogClock clock, boolean isPrecise, boolean hasQuorum, boole
    * @param sentNanos a time before the requests of {@code votes}
    */
   static ClockEstimate computeEstimate(
-      EventLoop loop, long sentNanos, List<Vote<StatusResponse>> votes, int quorumSize) {
-    return computeEstimate(loop, loop.getWallClockTime(), sentNanos, votes, quorumSize);
+      WriterContext context, long sentNanos, List<Vote<StatusResponse>> votes, int quorumSize) {
+    Instant now = context.cluster().getLoop().getWallClockTime();
+    return computeEstimate(context, now, sentNanos, votes, quorumSize);
   }
 
   /** Uses {@code now} instead of this process's wall clock. */
   static ClockEstimate computeEstimate(
-      EventLoop loop,
+      WriterContext context,
       Instant now,
       long sentNanos,
       List<Vote<StatusResponse>> votes,
       int quorumSize) {
-    long nowNanos = loop.getNanoTime();
+    long steadyNanos = context.scheduler().getClock().getNanoTime();
+    long nowNanos = context.cluster().getLoop().getNanoTime();
     long localMillis = now.toEpochMilli();
     long intervalMillis = 1000 + (nowNanos - sentNanos) / LogClock.NANOS_PER_MILLI;
     long[] nodeMillis =
@@ -67,7 +68,7 @@ record ClockEstimate(LogClock clock, boolean isPrecise, boolean hasQuorum, boole
     return new ClockEstimate(
         new LogClock(
             Math.max(1, medianMillis),
-            nowNanos - now.getLong(ChronoField.NANO_OF_SECOND) % LogClock.NANOS_PER_MILLI),
+            steadyNanos - now.getLong(ChronoField.NANO_OF_SECOND) % LogClock.NANOS_PER_MILLI),
         nowNanos - sentNanos <= MAX_ROUND_NANOS,
         minSpreadMillis != Long.MAX_VALUE,
         medianMillis == localMillis);

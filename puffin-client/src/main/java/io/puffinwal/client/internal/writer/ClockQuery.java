@@ -1,6 +1,5 @@
 package io.puffinwal.client.internal.writer;
 
-import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.Vote;
@@ -24,6 +23,7 @@ final class ClockQuery extends QuorumCall<StatusResponse> {
   /** A channel disconnects after this much silence, so a slower voter counts as down. */
   private static final Duration MAX_VOTER_WAIT = Duration.ofSeconds(5);
 
+  private final WriterContext context;
   private final GetStatus request;
   private final Consumer<ClockEstimate> onEstimate;
   private final long startNanos;
@@ -38,8 +38,9 @@ final class ClockQuery extends QuorumCall<StatusResponse> {
   private int voteCount;
 
   ClockQuery(
-      ClusterView cluster, Scope scope, GetStatus request, Consumer<ClockEstimate> onEstimate) {
-    super(cluster, scope, request.id().partition(), StatusResponse.class);
+      WriterContext context, Scope scope, GetStatus request, Consumer<ClockEstimate> onEstimate) {
+    super(context.cluster(), scope, request.id().partition(), StatusResponse.class);
+    this.context = context;
     this.request = request;
     this.onEstimate = onEstimate;
     startNanos = cluster.getLoop().getNanoTime();
@@ -59,7 +60,7 @@ final class ClockQuery extends QuorumCall<StatusResponse> {
       return;
     }
     ClockEstimate latest =
-        ClockEstimate.computeEstimate(cluster.getLoop(), startNanos, votes, route.getQuorumSize());
+        ClockEstimate.computeEstimate(context, startNanos, votes, route.getQuorumSize());
     if (latest.hasQuorum()) {
       finishRound(latest);
       return;
@@ -101,7 +102,7 @@ final class ClockQuery extends QuorumCall<StatusResponse> {
     if (result.isPrecise() || result.isLocalTime() || roundCount == MAX_ROUND_COUNT) {
       onEstimate.accept(result);
     } else {
-      ClockQuery next = new ClockQuery(cluster, scope, request, onEstimate);
+      ClockQuery next = new ClockQuery(context, scope, request, onEstimate);
       next.roundCount = roundCount + 1;
       next.estimate = result.hasQuorum() ? result : null;
       next.disagreementNanos = disagreementNanos;

@@ -328,8 +328,7 @@ final class LogOpener {
 
     private void startClock(List<Vote<StatusResponse>> grants) {
       ClockEstimate estimate =
-          ClockEstimate.computeEstimate(
-              cluster.getLoop(), startNanos, grants, route.getQuorumSize());
+          ClockEstimate.computeEstimate(context, startNanos, grants, route.getQuorumSize());
       Consumer<ClockEstimate> onEstimate =
           result -> {
             context.referenceClock().recordEstimate(result);
@@ -343,11 +342,11 @@ final class LogOpener {
         recoverLog(
             grants,
             ClockEstimate.computeEstimate(
-                    cluster.getLoop(), referenceTime, startNanos, grants, route.getQuorumSize())
+                    context, referenceTime, startNanos, grants, route.getQuorumSize())
                 .clock());
       } else {
         GetStatus request = new GetStatus(metadataLogId, tombstoneGeneration);
-        new ClockQuery(cluster, scope, request, onEstimate).start();
+        new ClockQuery(context, scope, request, onEstimate).start();
       }
     }
 

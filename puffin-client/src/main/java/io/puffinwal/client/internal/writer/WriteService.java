@@ -83,7 +83,7 @@ public final class WriteService implements Watcher {
             new HashSet<>(),
             new OperationQueue(cluster.getLoop(), openPermits),
             new HashSet<>(),
-            new ReferenceClock(cluster.getLoop()));
+            new ReferenceClock(scheduler.getClock()));
     cluster.setSlowLogsHandler(new SlowLogReporter(cluster.getLoop(), logs)::handleRequest);
     cluster.addWatcher(memoryWaiters);
     cluster.addWatcher(new ClockCorrector(context, logs));
@@ -110,6 +110,8 @@ public final class WriteService implements Watcher {
         opened -> {
           operation.end();
           OwnedLog log = new OwnedLog(context, opened, this::removeLog);
+          // R28: a correction between the grants and now has reached only the open logs.
+          log.getQueue().correctClock(context.referenceClock().selectLatestClock(opened.clock()));
           dispatcher.registerCall(log);
           logs.add(log);
           cluster.getCounters().add(Counters.Name.OPENED_WRITERS, 1);
