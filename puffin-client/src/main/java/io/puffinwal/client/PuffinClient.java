@@ -91,8 +91,9 @@ public interface PuffinClient extends AutoCloseable {
   /**
    * Moves logs from their running owner to {@code standbys}, a few at a time, so that the owner
    * writes each log until its turn. In its turn a standby catches up, and then takes over as in
-   * {@link LogStandby#takeOverLog(CompletionStage)}. Once a release has failed or timed out, the
-   * owner is presumed dead and all remaining turns start.
+   * {@link LogStandby#takeOverLog(CompletionStage)}. Once a release has failed or timed out, all
+   * remaining turns start. After three consecutive failures or a further timeout the owner is
+   * presumed dead, and a log is fenced without its release unless that is requested in time.
    *
    * @param releaseLog asks the owner of the named log to stop appending, wait for {@link
    *     LogWriter#waitForCommit} and close its writer. It runs where the client's callbacks run

@@ -18,11 +18,13 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -119,6 +121,87 @@ class HandoverTest {
         }
       } finally {
         ownerResponse.complete(true);
+      }
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void requestsEveryReleaseOfAnOwnerThatAnswersAfterOneFailure() {
+    // With calls of 3 s, the 128 releases take 24 s on 16 threads, and their timeout is 15 s.
+    List<String> names = IntStream.range(0, 128).mapToObj(index -> "ledger/" + index).toList();
+    names.stream().map(client::openWriter).toList().forEach(CompletableFuture::join);
+    var requestCount = new AtomicInteger();
+    List<String> releasedNames = new CopyOnWriteArrayList<>();
+    try (PuffinClient successor =
+        PuffinClient.createBuilder(cluster.getEndpoints())
+            .setOperationTimeout(Duration.ofSeconds(30))
+            .setCallbackExecutor(executor)
+            .build()) {
+      List<LogStandby> standbys =
+          names.stream().map(name -> successor.openStandby(name, 0, records::addAll)).toList();
+      List<CompletableFuture<Boolean>> releasedFlags =
+          successor
+              .handOverLogs(
+                  standbys,
+                  name -> {
+                    if (requestCount.getAndIncrement() == 0) {
+                      throw new IllegalStateException("The first release fails.");
+                    }
+                    new CompletableFuture<>().completeOnTimeout(true, 3, TimeUnit.SECONDS).join();
+                    releasedNames.add(name);
+                    return CompletableFuture.completedFuture(true);
+                  })
+              .stream()
+              .map(
+                  takeover ->
+                      takeover.thenApply(writer -> releasedNames.contains(writer.getName())))
+              .toList();
+
+      assertThat(releasedFlags.stream().filter(CompletableFuture::join).count())
+          .isEqualTo(names.size() - 1);
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void takesOverEveryLogIfAReleaseBlocksAfterOneFailure() throws InterruptedException {
+    List<String> names = IntStream.range(0, 40).mapToObj(index -> "ledger/" + index).toList();
+    names.stream().map(client::openWriter).toList().forEach(CompletableFuture::join);
+    List<String> firstNames = names.subList(0, 16);
+    var firstRequests = new CountDownLatch(firstNames.size());
+    var failedRelease = new CompletableFuture<Boolean>();
+    var otherReleases = new CompletableFuture<Boolean>();
+    var blockedCallStart = new CompletableFuture<Boolean>();
+    var blockedCallEnd = new CompletableFuture<Boolean>();
+    try (PuffinClient successor =
+        PuffinClient.createBuilder(cluster.getEndpoints())
+            .setOperationTimeout(Duration.ofSeconds(30))
+            .setCallbackExecutor(executor)
+            .build()) {
+      List<LogStandby> standbys =
+          names.stream().map(name -> successor.openStandby(name, 0, records::addAll)).toList();
+      try {
+        List<CompletableFuture<LogWriter>> takeovers =
+            successor.handOverLogs(
+                standbys,
+                name -> {
+                  if (firstNames.contains(name)) {
+                    firstRequests.countDown();
+                    return name.equals(LOG_NAME) ? failedRelease : otherReleases;
+                  }
+                  blockedCallStart.complete(true);
+                  return CompletableFuture.completedFuture(blockedCallEnd.join());
+                });
+        firstRequests.await();
+        failedRelease.completeExceptionally(new IllegalStateException("The first release fails."));
+        blockedCallStart.join();
+        // These results interrupt the consecutive failures.
+        otherReleases.complete(true);
+
+        takeovers.forEach(takeover -> assertThat(takeover).succeedsWithin(Duration.ofMinutes(2)));
+      } finally {
+        blockedCallEnd.complete(true);
       }
     }
   }

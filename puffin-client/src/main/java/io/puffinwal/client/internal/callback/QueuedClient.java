@@ -70,7 +70,7 @@ public final class QueuedClient implements PuffinClient {
   public List<CompletableFuture<LogWriter>> handOverLogs(
       List<? extends LogStandby> standbys,
       Function<String, ? extends CompletionStage<?>> releaseLog) {
-    return new HandoverScheduler(releaseLog, () -> createQueue()::addCallback)
+    return new HandoverScheduler(releaseLog, task -> createQueue().addCallback(task))
         .scheduleHandovers(standbys);
   }
 

@@ -117,7 +117,7 @@ public class ClientCore implements PuffinClient {
   public List<CompletableFuture<LogWriter>> handOverLogs(
       List<? extends LogStandby> standbys,
       Function<String, ? extends CompletionStage<?>> releaseLog) {
-    return new HandoverScheduler(releaseLog, () -> Runnable::run).scheduleHandovers(standbys);
+    return new HandoverScheduler(releaseLog, Runnable::run).scheduleHandovers(standbys);
   }
 
   @Override

@@ -11,31 +11,35 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Paces one call of {@code handOverLogs}. Thread-safe. */
 public final class HandoverScheduler {
   /** More move the logs sooner, but each one pauses longer. See journal/planned-handover.md. */
   static final int CONCURRENT_HANDOVER_COUNT = 16;
 
-  private final Function<String, ? extends CompletionStage<?>> releaseLog;
-  private final Supplier<Executor> queueFactory;
+  /** A dead owner fails all concurrent releases, and a live one rarely this many in a row. */
+  private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 3;
 
-  /** Requests the releases after {@link #ownerLoss}, so that they block at most one thread. */
-  private final Executor lateReleaseQueue;
+  private final Function<String, ? extends CompletionStage<?>> releaseLog;
+  private final Executor executor;
+
+  /** Requests the releases after {@link #firstFailure}. */
+  private final LateReleaseQueue lateReleases;
 
   /** Completes when a release has failed or timed out, which starts all remaining turns. */
+  private final CompletableFuture<Boolean> firstFailure = new CompletableFuture<>();
+
+  /** Completes when no takeover may wait for {@link #lateReleases} any longer. */
   private final CompletableFuture<Boolean> ownerLoss = new CompletableFuture<>();
 
   /**
-   * The executors of {@code queueFactory} call {@code releaseLog}, and start the remaining turns
-   * after a release has failed or timed out. If tasks may block, each executor must run one at a
-   * time, without waiting for the others.
+   * {@code executor} calls {@code releaseLog}, and starts the remaining turns after a release has
+   * failed or timed out. If tasks may block, it must not serialize them.
    */
   public HandoverScheduler(
-      Function<String, ? extends CompletionStage<?>> releaseLog, Supplier<Executor> queueFactory) {
-    this.queueFactory = queueFactory;
-    lateReleaseQueue = queueFactory.get();
+      Function<String, ? extends CompletionStage<?>> releaseLog, Executor executor) {
+    this.executor = executor;
+    lateReleases = new LateReleaseQueue(executor, CONCURRENT_HANDOVER_COUNT);
     this.releaseLog = requireNonNull(releaseLog);
   }
 
@@ -49,7 +53,7 @@ public final class HandoverScheduler {
               ? CompletableFuture.completedFuture(true)
               : handovers.get(predecessorIndex).handle((writer, failure) -> true);
       handovers.add(
-          turn.applyToEither(ownerLoss, started -> standby)
+          turn.applyToEither(firstFailure, started -> standby)
               .thenCompose(HandoverScheduler::catchUpOrClose)
               .thenCompose(caughtUp -> releaseAndTakeOver(standby))
               .whenComplete((writer, failure) -> standby.close()));
@@ -73,28 +77,48 @@ public final class HandoverScheduler {
 
   /**
    * One task starts the takeover, whose timeout then covers a blocking release but not the wait for
-   * the executor, and then requests the release. Once the owner is presumed dead, the takeover
-   * starts at once, and a release that times out in its queue is never requested.
+   * the executor, and then requests the release. After {@link #ownerLoss} the takeover starts at
+   * once, and a release that times out in its queue is never requested.
    */
   private CompletableFuture<LogWriter> releaseAndTakeOver(LogStandby standby) {
+    boolean isLate = firstFailure.isDone();
     var releaseRequest = new CompletableFuture<String>();
     // An exception from releaseLog counts as a failed release.
-    PendingRelease release =
-        PendingRelease.wrapStage(
-            releaseRequest.thenCompose(name -> releaseLog.apply(name).thenApply(released -> true)));
+    CompletableFuture<Boolean> response =
+        releaseRequest.thenCompose(name -> releaseLog.apply(name).thenApply(released -> true));
+    PendingRelease release = PendingRelease.wrapStage(response);
+    var taskStart = new CompletableFuture<PendingRelease>();
+    CompletableFuture<LogWriter> takeover = taskStart.thenCompose(standby::takeOverLog);
+    // A call that outlasts its release or its takeover may block lateReleases for ever.
+    Runnable checkResponse =
+        () -> {
+          if (isLate && releaseRequest.isDone() && !response.isDone()) {
+            signalEvent(ownerLoss);
+          }
+        };
     var unused =
         release.thenAccept(
             isReleased -> {
+              if (releaseRequest.isDone()
+                  && lateReleases.recordResult(isReleased) >= MAX_CONSECUTIVE_FAILURE_COUNT) {
+                signalEvent(ownerLoss);
+              }
               if (!isReleased) {
-                queueFactory.get().execute(() -> ownerLoss.complete(true));
+                signalEvent(firstFailure);
+                checkResponse.run();
               }
             });
-    var taskStart = new CompletableFuture<PendingRelease>();
-    CompletableFuture<LogWriter> takeover = taskStart.thenCompose(standby::takeOverLog);
-    Executor queue = queueFactory.get();
-    if (ownerLoss.isDone()) {
-      taskStart.complete(release);
-      queue = lateReleaseQueue;
+    Executor queue = executor;
+    if (isLate) {
+      queue = lateReleases;
+      unused = ownerLoss.thenRun(() -> taskStart.complete(release));
+      var unusedResult =
+          takeover.whenComplete(
+              (writer, failure) -> {
+                if (failure != null) {
+                  checkResponse.run();
+                }
+              });
     }
     queue.execute(
         () -> {
@@ -107,5 +131,11 @@ public final class HandoverScheduler {
           }
         });
     return takeover;
+  }
+
+  private void signalEvent(CompletableFuture<Boolean> event) {
+    if (!event.isDone()) {
+      executor.execute(() -> event.complete(true));
+    }
   }
 }
