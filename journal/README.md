@@ -308,7 +308,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [ledger-large-snapshot](ledger-large-snapshot.md) | 2027-01-09 | Snapshots span records, and an unresolved payment is UNKNOWN, not ERROR | Holds |
 | [feed-partial-character](feed-partial-character.md) | 2027-01-09 | The feed decodes only complete rows | Holds |
 | [feed-after-a-fork](feed-after-a-fork.md) | 2027-01-09 | The feed skips a repeated payment only if its file has the same row | Holds |
-| [blocking-release](blocking-release.md) | 2027-01-09 | A takeover starts beside its release, which may block | Holds |
+| [blocking-release](blocking-release.md) | 2027-01-09 | A takeover starts beside its release, which may block | Partly superseded by [skipped-releases](skipped-releases.md) |
+| [skipped-releases](skipped-releases.md) | 2027-01-09 | An owner that answers after a failed release gets every further release | Holds |
 | [handover-running-handler](handover-running-handler.md) | 2027-01-09 | A handover fails only after its last handler call | Holds |
 | [closed-standby-fences](closed-standby-fences.md) | 2027-01-09 | Closing a standby aborts an open that has not started to fence | Holds |
 | [handover-remaining-turns](handover-remaining-turns.md) | 2027-01-09 | A release's failure or timeout itself starts the remaining turns | Holds |
@@ -327,6 +328,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [uncommitted-entries-in-listings](uncommitted-entries-in-listings.md) | 2027-01-09 | A listing uses only committed entries | Holds |
 | [slow-open-clock](slow-open-clock.md) | 2027-01-09 | A slow open does not shift an epoch's time | Holds |
 | [running-clocks](running-clocks.md) | 2027-01-09 | Open writers compare their clocks with the nodes | Holds |
+| [clock-fault-during-open](clock-fault-during-open.md) | 2027-01-09 | An open ignores a jump of the monotonic clock, and adopts a later correction | Holds |
 | [two-wrong-clocks](two-wrong-clocks.md) | 2027-01-09 | An epoch takes the time of a majority of nodes | Holds |
 | [uncommitted-timestamps](uncommitted-timestamps.md) | 2027-01-09 | Discarded records do not raise later timestamps | Holds |
 | [fenced-writer-replay](fenced-writer-replay.md) | 2027-01-09 | A fenced writer replays no truncated records | Holds |

@@ -30,4 +30,4 @@ A third tester (a model) handed over 400 logs on 8 threads, with releases that b
 Once the owner is presumed dead, takeovers now start without the executor, and their releases share one serial queue, which skips those that have timed out. Not requesting them at all would fence a live owner after one spurious failure.
 The test is `HandoverTest.blocksOneThreadForTheReleasesOfAnOwnerThatIsPresumedDead`.
 
-The cost, measured by a further tester (a model): after one failed release of a live owner, with a blocking call of 20 ms, only 264 of 2,000 releases were requested in time. The other logs were fenced as in an ordinary takeover.
+The cost, measured by a further tester (a model): after one failed release of a live owner, with a blocking call of 20 ms, only 264 of 2,000 releases were requested in time. The other logs were fenced as in an ordinary takeover. See [skipped-releases](skipped-releases.md).
