@@ -3,6 +3,7 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.LogPage;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.protocol.ConsumerName;
@@ -95,6 +96,48 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
         .containsExactly(new ConsumerCursor("feed", "ledger", 2, 6, 6));
     assertThat(shardReads.getCount()).isZero();
     cluster.setRetentionLimits(RetentionLimits.NONE);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void resumesAtTheCopiedCursorAndAtLaterCommits() {
+    List<AppendHistory> appends = stopClusterWithFormat2Consumer();
+    cluster.listNodes().forEach(SimulatedNode::start);
+    waitUntil(this::isCursorCopied);
+
+    SimulatedConsumer consumer = openConsumer(startClient());
+    List<LogPage> pages = pollUntil(consumer, 6);
+
+    assertThat(listSequences(pages)).containsExactly(2L, 3L, 4L, 5L);
+    waitForValue(consumer.commitPages(pages));
+    consumer.close();
+    waitUntilReleased(appends.getLast());
+    commitRecords(openWriter(), 1);
+    assertThat(listSequences(pollUntil(openConsumer(startClient()), 7))).containsExactly(6L);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void runningInstanceContinuesWhileNodesCopyItsCursor() {
+    stopClusterWithFormat2Consumer();
+    Runnable heal = dropMessages(ConsumerMigrationScenarioTest::isMigrationRead);
+    cluster.listNodes().forEach(SimulatedNode::start);
+    waitUntil(() -> cluster.getState().consumers().isMigrated());
+    SimulatedConsumer consumer = openConsumer(startClient());
+    waitForValue(consumer.commitPages(pollUntil(consumer, 6)));
+    assertThat(isCursorCopied()).isFalse();
+
+    heal.run();
+    waitUntil(this::isCursorCopied);
+
+    commitRecords(openWriter(), 1);
+    assertThat(listSequences(pollUntil(consumer, 7))).containsExactly(6L);
+    // The copy of the older cursor has not lowered the committed one.
+    assertThat(waitForValue(startClient().listConsumerCursors(getFeed())))
+        .containsExactly(new ConsumerCursor("feed", "ledger", 6, 6, 7));
+  }
+
+  private boolean isCursorCopied() {
+    ConsumerRegistry registry = cluster.getState().consumers();
+    return registry.isMigrated() && registry.registrations().getFirst().format2Id() == 0;
   }
 
   @RepeatedTest(SEED_COUNT)
