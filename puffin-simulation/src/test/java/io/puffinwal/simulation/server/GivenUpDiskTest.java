@@ -116,13 +116,51 @@ class GivenUpDiskTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The tail stays subscribed to the lost segment until it receives a later entry",
-      withExceptions = AssertionError.class)
   void runningConsumerFailsInARepeatedEpoch() {
     LogConsumer consumer = repeatLostEpochs(1);
 
     assertThatThrownBy(() -> pollPages(consumer)).hasMessageContaining("lost a delivered record");
+  }
+
+  /** The next epoch is below that of the delivered record. */
+  @Test
+  void runningConsumerFailsInAnEarlierEpoch() {
+    LogConsumer consumer = loseEpochs(2);
+
+    assertThat(openAndAppend(findLog(0), "replacement")).isEqualTo(1);
+    assertThatThrownBy(() -> pollPages(consumer)).hasMessageContaining("lost a delivered record");
+  }
+
+  @Test
+  void runningConsumerContinuesAfterALostOpenWithoutRecords() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    LogConsumer consumer = openConsumer(name);
+    loseWrites(
+        0,
+        () -> {
+          runClient(client -> client.openWriter(name));
+          assertThat(listPayloads(pollPages(consumer))).isEqualTo(expectedRecords);
+        });
+
+    assertThat(openAndAppend(name, "next")).isEqualTo(1);
+
+    assertThat(listPayloads(pollPages(consumer))).containsExactly("next");
+  }
+
+  @Test
+  void runningConsumerContinuesAfterATrueStatement() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    LogConsumer consumer = openConsumer(name);
+    assertThat(listPayloads(pollPages(consumer))).isEqualTo(expectedRecords);
+    killNodes(List.of("a0", "b0"));
+    startNodes(List.of("a0"));
+
+    declareGone("b0", "a0");
+
+    assertThat(openAndAppend(name, "next")).isEqualTo(1);
+    assertThat(listPayloads(pollPages(consumer))).containsExactly("next");
   }
 
   @Test
@@ -262,6 +300,15 @@ class GivenUpDiskTest extends RebuildFixture {
    * later writers have used the same epochs.
    */
   private LogConsumer repeatLostEpochs(int openCount) {
+    LogConsumer consumer = loseEpochs(openCount);
+    for (int index = 0; index < openCount; index++) {
+      assertThat(openAndAppend(findLog(0), "replacement")).isEqualTo(1 + index);
+    }
+    return consumer;
+  }
+
+  /** Returns an instance whose last record is lost together with {@code openCount} entries. */
+  private LogConsumer loseEpochs(int openCount) {
     startCluster(1, 1);
     String name = findLog(0);
     LogConsumer consumer = openConsumer(name);
@@ -274,9 +321,6 @@ class GivenUpDiskTest extends RebuildFixture {
           assertThat(openAndAppend(name, "lost")).isEqualTo(1);
           assertThat(listPayloads(pollPages(consumer))).endsWith("lost");
         });
-    for (int index = 0; index < openCount; index++) {
-      assertThat(openAndAppend(name, "replacement")).isEqualTo(1 + index);
-    }
     return consumer;
   }
 

@@ -84,9 +84,14 @@ final class LogTail implements RetainedSubscriber {
     buffer.addBacklog(requireNonNull(subscription));
   }
 
-  /** R9: an epoch starts after every committed record of the earlier ones, and has one opener. */
+  /**
+   * R9: an epoch starts after every committed record of the earlier ones, and has one opener. R10:
+   * its entry is committed before its records, so the tail's first query, which follows every
+   * earlier delivery, returns that entry or a later one.
+   */
   @Override
   public @Nullable PuffinException findLossFailure(MetadataEntry entry) {
+    boolean isEntryLost = latestEntry.epoch() == 0 && entry.epoch() < lastEpoch;
     latestEntry = entry.epoch() >= latestEntry.epoch() ? entry : latestEntry;
     long ownerId = findOwnerId(entry, lastEpoch);
     boolean isGrantedAgain = ownerId != 0 && lastOwnerId != 0 && ownerId != lastOwnerId;
@@ -95,7 +100,7 @@ final class LogTail implements RetainedSubscriber {
             && (entry.epochStartSequence() <= lastSequence
                 || entry.history().ranges().stream()
                     .anyMatch(range -> range.epoch() != lastEpoch && range.contains(lastSequence)));
-    return isLost || isGrantedAgain
+    return isLost || isGrantedAgain || isEntryLost
         ? new ClosedException(
             "Consumer stopped, because its log has lost a delivered record and assigns its sequence again: logName=%s sequence=%d epoch=%d. Drop the consumer and open it again, to receive all stored records."
                 .formatted(logName, lastSequence, lastEpoch))

@@ -79,6 +79,7 @@ public final class ReadService {
             cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), RESERVE_SLOT_COUNT));
 
     cluster.addWatcher(subscriptions);
+    cluster.addWatcher(new GivenUpDiskWatcher(cluster, streams));
   }
 
   public SubscriptionTable getSubscriptions() {

@@ -17,6 +17,7 @@ import io.puffinwal.runtime.AsyncSemaphore.Permit;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
@@ -206,6 +207,17 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
       refreshView();
     } else {
       fail(cause);
+    }
+  }
+
+  /**
+   * Ends a consumer's stream if its metadata log is in {@code partitions}, because they may have
+   * lost the view's entry. The consumer starts another stream, which queries the log.
+   */
+  void restartIfInPartitions(BitSet partitions) {
+    if (retainedSubscriber != null
+        && partitions.get(service.getCluster().getState().getMetadataLogId(name).partition())) {
+      fail(new UnavailableException("An operator has given up a disk: logName=" + name));
     }
   }
 
