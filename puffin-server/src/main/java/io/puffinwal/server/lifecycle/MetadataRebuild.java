@@ -267,7 +267,10 @@ public final class MetadataRebuild {
       return completion;
     }
     ClusterState state = getPlan().state();
-    if (!getPlan().nodeIdsByRivalHistory().isEmpty()) {
+    if (!getPlan().nodeIdsByRivalHistory().isEmpty()
+        && RivalJoins.hasDisputedPartition(
+            getPlan().heads().stream().map(StoredClusterState::state).toList(),
+            getPlan().nodeIdsByRivalHistory())) {
       state = state.withConsumers(state.consumers().resetCursors(state.version()));
     }
     StoredClusterState.createRebuilt(

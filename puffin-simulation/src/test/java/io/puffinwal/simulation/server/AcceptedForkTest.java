@@ -12,12 +12,15 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.storage.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R22: the records and cursors of two histories, after an operator has accepted their fork. */
 @Tag("slow")
@@ -51,6 +54,84 @@ class AcceptedForkTest extends RebuildFixture {
     assertThat(appendInPartition(0, name, "after-fork")).isEqualTo(1);
 
     assertThat(listPayloads(pollPages(openConsumer(name)))).contains("after-fork");
+  }
+
+  @Test
+  void forkWithJoinsInOnePartitionResetsTheCursors() {
+    startCluster(1, 1);
+    commitAllRecords(findLog(0));
+    createFork(() -> {}, () -> {});
+
+    acceptFork();
+
+    assertThat(listPayloads(pollPages(openConsumer(findLog(0))))).containsExactly("record-0");
+  }
+
+  /** Only crashes and a restore of ZooKeeper occur, which the fault model tolerates. */
+  @Test
+  void forkWithJoinsInSeparatePartitionsKeepsTheCursors() {
+    startCluster(1, 2);
+    commitAllRecords(findLog(0));
+    joinInSeparatePartitions(this::restartNodes);
+
+    acceptFork();
+
+    assertAllRecordsSurvive();
+    assertThat(listPayloads(pollPages(openConsumer(findLog(0))))).containsExactly("record-1");
+  }
+
+  /** One disk is rolled back too, which the fault model also tolerates. */
+  @Test
+  @ExpectedToFail(
+      value = "No state proves that the other history has no join in that partition",
+      withExceptions = AssertionError.class)
+  void forkWhoseJoinIsLeftOnOneDiskKeepsTheCursors() {
+    startCluster(1, 2);
+    commitAllRecords(findLog(0));
+    joinInSeparatePartitions(
+        firstIds -> {
+          MemoryDisk disk = cluster.getNode(firstIds.getFirst()).getDisk();
+          MemoryDisk.Snapshot snapshot = disk.createSnapshot();
+          killNodes(List.of(firstIds.getLast()));
+          cluster.runFor(SETTLING_DURATION);
+          restartNodes(List.of(firstIds.getFirst()));
+          killNodes(firstIds);
+          disk.restoreSnapshot(snapshot);
+        });
+
+    acceptFork();
+
+    assertAllRecordsSurvive();
+    assertThat(listPayloads(pollPages(openConsumer(findLog(0))))).containsExactly("record-1");
+  }
+
+  private void commitAllRecords(String name) {
+    LogConsumer consumer = openConsumer(name);
+    waitForResult(consumer.commitPages(pollPages(consumer)));
+    consumer.close();
+  }
+
+  /** The nodes of partition 0 join in one history, and those of partition 1 in another. */
+  private void joinInSeparatePartitions(Consumer<List<String>> runFirstHistory) {
+    List<String> firstIds = listNodeIds(0);
+    List<String> secondIds = listNodeIds(1);
+    killNodes(secondIds);
+    var backup = cluster.metadata.copyValues();
+    runFirstHistory.accept(firstIds);
+    killNodes(firstIds);
+    cluster.machines.replaceMetadata(backup);
+    startNodes(secondIds);
+    startNodes(nodeIds);
+    startNodes(nodeIds);
+  }
+
+  private void restartNodes(List<String> restartedIds) {
+    killNodes(restartedIds);
+    startNodes(restartedIds);
+  }
+
+  private List<String> listNodeIds(int partition) {
+    return cluster.getState().getMembership(partition).commitSet().listNodeIds();
   }
 
   @Test
