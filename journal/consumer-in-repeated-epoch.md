@@ -10,7 +10,14 @@
 
 **Test.** `GivenUpDiskTest.runningConsumerFailsAtTheOpenAfterARepeatedEpoch`.
 
-**Still open.** Until it receives an entry beyond the lost ones, the instance stays subscribed to the lost segment, and receives neither records nor the error. It skips nothing. `runningConsumerFailsInARepeatedEpoch` is expected to fail.
+**The stall.** Until it received an entry beyond the lost ones, the instance still stayed subscribed to the lost segment, and received neither records nor the error. The next entry reuses the lost one's position, so no node pushed it.
+
+**Its fix.** `GivenUpDiskWatcher` ends a consumer's tails when the cluster state shows that an operator has given up a disk, and the consumer starts new ones. Their first query follows the loss. The instance fails if that query returns an epoch
+below that of its last record, or another opener. Otherwise it continues, as it does after a true statement, or after the loss of an open without records.
+
+**Tests.** `runningConsumerFailsInARepeatedEpoch`, `runningConsumerFailsInAnEarlierEpoch` and `runningConsumerContinuesAfterALostOpenWithoutRecords` fail without it. `runningConsumerContinuesAfterATrueStatement` and `GivenUpDiskWatcherTest` cover its other cases.
+
+**Cost.** After a `trust-disks`, or a rebuild that gives up a disk, each running instance queries its logs again. `tailRecords` has none of these checks.
 
 **Failed attempt.** A query that starts after a delivery must return that record's epoch or a later one. That check never ran, because a tail resubscribes after a node's restart without a query. It was removed.
 A query at each resubscription would add one per tailed log to every node failure, and could still precede the loss.
