@@ -18,4 +18,4 @@ Without a forwarder that answers, requests stay direct.
 
 **Wrong guess.** The test first expected health to fail after the expiry as well. Once the replicas are synchronized and idle, no large request is sent, and health passes.
 
-**Same mistake, not changed.** Joins also choose their route by the CONTROL connection's current state. Their behavior under this fault was not tested.
+**Same mistake.** [Joins](joins-across-an-mtu-fault.md) also chose their route by the CONTROL connection's current state.

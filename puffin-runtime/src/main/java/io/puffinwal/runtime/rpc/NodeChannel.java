@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,7 @@ public final class NodeChannel {
   private @Nullable Session refusedSession;
 
   private @Nullable Failure lastFailure;
+  private OptionalLong lastStallNanos = OptionalLong.empty();
   private long queueLimitBytes = MAX_QUEUED_BYTES;
   private long nextRequestId = 2;
   private long tick;
@@ -162,6 +164,11 @@ public final class NodeChannel {
   /** Returns the cause of the last disconnect, or null if a handshake has succeeded since. */
   public @Nullable Failure getLastFailure() {
     return lastFailure;
+  }
+
+  /** Returns when this channel last closed a connection that became silent after its handshake. */
+  public OptionalLong getLastStallNanos() {
+    return lastStallNanos;
   }
 
   /** Sending is refused while more than this is queued. */
@@ -438,11 +445,11 @@ public final class NodeChannel {
       if (pingAgeTicks >= DISCONNECT_TICKS
           && (pingAgeTicks >= NEEDED_DISCONNECT_TICKS
               || !listener.needsSilentConnection(NodeChannel.this))) {
-        disconnect(createFailure("no response for " + TICK.toMillis() * pingAgeTicks + " ms"));
+        disconnectAfterSilence("no response");
       } else if (pingAgeTicks >= PACKET_LOSS_TICKS && connection.isInRetransmissionBackoff()) {
         // After the network recovers, this connection would stay idle until its next
         // retransmission, for up to the length of the outage (journal/connection-liveness.md).
-        disconnect(createFailure("packets lost for " + TICK.toMillis() * pingAgeTicks + " ms"));
+        disconnectAfterSilence("packets lost");
       } else if (pingAgeTicks >= 0) {
         // If only the response was lost, TCP has nothing to retransmit without another ping.
         if (++pingAgeTicks % UNRESPONSIVE_TICKS == 0 && isVerified) {
@@ -454,6 +461,13 @@ public final class NodeChannel {
         connection.send(0, new Ping());
         pingAgeTicks = 0;
       }
+    }
+
+    private void disconnectAfterSilence(String cause) {
+      if (isVerified) {
+        lastStallNanos = OptionalLong.of(loop.getNanoTime());
+      }
+      disconnect(createFailure(cause + " for " + TICK.toMillis() * pingAgeTicks + " ms"));
     }
 
     @Override

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a node of a third zone that forwards the requests of joins and repair while the link to
- * their source is down. The controller reaches such a source, so it stays a voter and no barrier
- * excludes it. Not thread-safe.
+ * their source is down or drops large packets. The controller reaches such a source, so it stays a
+ * voter and no barrier excludes it. Not thread-safe.
  */
 public final class SourceRouter {
   /** The delay before the first probe through a forwarder, and between later ones. */
@@ -38,17 +38,27 @@ public final class SourceRouter {
   private final NodeContext context;
   private final Map<String, Route> routeBySourceId = new HashMap<>();
 
+  /** The stalls of direct CONTROL connections. */
+  private final StallHistory stalls;
+
   public SourceRouter(NodeContext context) {
     this.context = context;
+    stalls = new StallHistory(context.loop());
   }
 
   /** Returns true if the source answers, directly or through a forwarder. Starts due probes. */
   boolean isReachable(String sourceId) {
-    if (isControlChannelResponsive(sourceId)) {
+    boolean isResponsive = isControlChannelResponsive(sourceId);
+    context
+        .peers()
+        .getChannel(sourceId, TrafficClass.CONTROL)
+        .getLastStallNanos()
+        .ifPresent(stallNanos -> stalls.recordStall(sourceId, stallNanos));
+    if (isResponsive && !stalls.hasRepeatedStalls(sourceId)) {
       routeBySourceId.remove(sourceId);
       return true;
     }
-    return findForwarder(sourceId) != null;
+    return findForwarder(sourceId) != null || isResponsive;
   }
 
   /** Returns true if the source answers on its direct CONTROL connection. */
@@ -72,7 +82,14 @@ public final class SourceRouter {
   /** Returns the node that is to receive a request for the source: itself, or a forwarder. */
   public String selectRecipient(String sourceId) {
     Route route = isReachable(sourceId) ? routeBySourceId.get(sourceId) : null;
-    return route == null || route.forwarderId == null ? sourceId : route.forwarderId;
+    if (route == null || route.forwarderId == null) {
+      return sourceId;
+    }
+    if (stalls.hasRepeatedStalls(sourceId)) {
+      // One direct request would stall, and restart a join that takes longer than the retention.
+      stalls.recordStall(sourceId, context.loop().getNanoTime());
+    }
+    return route.forwarderId;
   }
 
   private void probeSource(String sourceId, Route route) {
@@ -92,6 +109,10 @@ public final class SourceRouter {
         new ProbeNode(sourceId, ""),
         response -> {
           route.isProbing = false;
+          if (route.forwarderId != null && !(response instanceof NodeReport)) {
+            // The forwarder's links may drop large packets too, and the direct one may work again.
+            stalls.clearStalls(sourceId);
+          }
           route.forwarderId = response instanceof NodeReport ? candidateId : null;
           route.failureCount += response instanceof NodeReport ? 0 : 1;
         });

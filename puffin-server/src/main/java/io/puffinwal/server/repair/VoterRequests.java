@@ -6,6 +6,7 @@ import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.join.SourceRouter;
+import io.puffinwal.server.join.StallHistory;
 import io.puffinwal.server.replica.NodeContext;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,20 +22,17 @@ final class VoterRequests {
   /** The controller removes a failed voter earlier, so its failure causes no probes from here. */
   private static final Duration FORWARDING_DELAY = Duration.ofSeconds(5);
 
-  /** Only a large request can show that stalls have ended, so direct requests resume after this. */
-  private static final Duration STALL_RETENTION = Duration.ofSeconds(30);
-
-  /** Failures of a BULK connection while CONTROL answered, as when a link drops large packets. */
-  private record StallPeriod(long firstNanos, long lastNanos) {}
-
   private final NodeContext context;
   private final SourceRouter router;
   private final Map<String, Long> silenceStartNanosByNodeId = new HashMap<>();
-  private final Map<String, StallPeriod> stallPeriodByNodeId = new HashMap<>();
+
+  /** Failures of BULK connections while CONTROL answered. */
+  private final StallHistory stalls;
 
   VoterRequests(NodeContext context) {
     this.context = context;
     router = new SourceRouter(context);
+    stalls = new StallHistory(context.loop());
   }
 
   boolean isDirectlyReachable(String nodeId) {
@@ -74,26 +72,12 @@ final class VoterRequests {
   private void recordStall(String nodeId) {
     if (!context.peers().getChannel(nodeId, TrafficClass.BULK).isResponsive()
         && router.isControlChannelResponsive(nodeId)) {
-      long nowNanos = context.loop().getNanoTime();
-      StallPeriod period = findStallPeriod(nodeId);
-      stallPeriodByNodeId.put(
-          nodeId, new StallPeriod(period == null ? nowNanos : period.firstNanos(), nowNanos));
+      stalls.recordStall(nodeId, context.loop().getNanoTime());
     }
   }
 
-  private @Nullable StallPeriod findStallPeriod(String nodeId) {
-    long nowNanos = context.loop().getNanoTime();
-    return stallPeriodByNodeId.computeIfPresent(
-        nodeId,
-        (_, period) -> nowNanos - period.lastNanos() < STALL_RETENTION.toNanos() ? period : null);
-  }
-
-  /** A stalled channel is responsive after each reconnection, so its silence is never long. */
   private @Nullable String findForwarderAfterStalls(String nodeId) {
-    StallPeriod period = findStallPeriod(nodeId);
-    return period != null && period.lastNanos() - period.firstNanos() >= FORWARDING_DELAY.toNanos()
-        ? router.findForwarder(nodeId)
-        : null;
+    return stalls.hasRepeatedStalls(nodeId) ? router.findForwarder(nodeId) : null;
   }
 
   private String selectRecipient(String nodeId) {

@@ -44,6 +44,7 @@ public final class SimulatedConnection implements Connection {
   private boolean isClosed;
   private boolean hasHandshake;
   private boolean hasIrregularFrames;
+  private boolean isInRetransmissionBackoff;
 
   private SimulatedConnection(
       SimulatedNetwork network, SimulatedProcess process, TrafficClass trafficClass) {
@@ -121,6 +122,17 @@ public final class SimulatedConnection implements Connection {
   @Override
   public long getQueuedBytes() {
     return Math.max(0, peer.inboundBytes - network.getProfile().socketBufferBytes());
+  }
+
+  @Override
+  public boolean isInRetransmissionBackoff() {
+    return isInRetransmissionBackoff;
+  }
+
+  /** Makes both ends report unacknowledged retransmissions. It does not affect delivery. */
+  public void startRetransmissionBackoff() {
+    isInRetransmissionBackoff = true;
+    peer.isInRetransmissionBackoff = true;
   }
 
   @Override
