@@ -47,6 +47,21 @@ class LostMemberScenarioTest extends Scenario {
     assertThat(getMember(ZONE_C).isVoter()).isFalse();
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void zoneCCompletesAQuorumWhileTheSubstituteCannotJoin() {
+    SimulatedNode missing = restartClusterWithoutVoterOfZoneA();
+    suspendJoins(ZONE_A);
+    Runnable resumeJoins = suspendJoins(ZONE_C);
+    trustRunningNodes(missing);
+    waitUntil(() -> getMember(ZONE_B).isVoter());
+    runMillis(1000);
+
+    resumeJoins.run();
+
+    commitRecords(writer, RECORD_COUNT);
+    assertThat(getMember(ZONE_A).isVoter()).isFalse();
+  }
+
   @Test
   @ExtendWith(FirstSeedResolver.class)
   @ExpectedToFail(
