@@ -308,8 +308,9 @@ final class VoterComparison {
         missingRecordCount > 0
             ? 1
             : 1 + mismatches.size() / PeerSynchronizer.MAX_PAGE_REPLICA_COUNT;
-    return round >= mismatch.captureRound + BUSY_DELAY_ROUNDS
-        && (round + bucket) % periodRounds == 0;
+    long earliestRound = mismatch.captureRound + BUSY_DELAY_ROUNDS;
+    // A long pass skips rounds, so the bucket stays due after its round.
+    return round >= earliestRound + Math.floorMod(-(earliestRound + bucket), periodRounds);
   }
 
   private void handleMismatch(int bucket, long digest, long round) {

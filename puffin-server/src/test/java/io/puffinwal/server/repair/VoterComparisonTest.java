@@ -9,6 +9,7 @@ import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Partitions;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,5 +37,32 @@ class VoterComparisonTest {
     }
 
     assertThat(roundCount).isEqualTo(expectedRoundCount);
+  }
+
+  /** A pass of four pages of digests occupies two rounds, and one of six pages three. */
+  @ParameterizedTest
+  @CsvSource({"1, 200", "2, 200", "3, 300"})
+  void sendsEveryBusyBucketWhenPassesSkipRounds(int roundsPerPass, int busyBucketCount) {
+    int bucketBits = 9;
+    Partition partition = Partitions.createEmptyPartition();
+    partition.getDigests().ensureBucketBits(bucketBits);
+    VoterComparison comparison = new VoterComparison(partition, 1, 0);
+    List<Integer> busyBuckets = IntStream.range(0, busyBucketCount).boxed().toList();
+    var answer = new CompareDigestsResponse.Section(Result.OK, 0, 0, busyBuckets);
+
+    for (int passIndex = 0; passIndex < 20; passIndex++) {
+      ByteBuffer entries =
+          ByteBuffer.allocate(busyBucketCount * CompareDigests.Section.ENTRY_BYTES);
+      for (int bucket : busyBuckets) {
+        entries.putInt(bucket).putLong(passIndex);
+      }
+      comparison.startPass();
+      comparison.handleSection(
+          new CompareDigests.Section(0, bucketBits, entries.array()),
+          answer,
+          FIRST_ROUND + (long) passIndex * roundsPerPass);
+    }
+
+    assertThat(comparison.getQueuedMismatches().size()).isEqualTo(busyBucketCount);
   }
 }
