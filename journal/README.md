@@ -153,6 +153,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [read-window](read-window.md) | 2027-01-08 | The client's read window follows the least commit latency, so jitter does not shrink it | Holds |
 | [repair](repair.md) | 2027-01-06 | Voters find and copy what they lack, and a former member stays until they have it | Partly superseded by [digests](digests.md) and [read-scheduling](read-scheduling.md) |
 | [digests](digests.md) | 2027-01-08 | Voters compare digests of small buckets, so idle and healthy logs cause no messages | Holds |
+| [skipped-bucket-turns](skipped-bucket-turns.md) | 2027-01-10 | A busy bucket stays due when a pass skips its round | Holds |
 | [stopped-tails](stopped-tails.md) | 2027-01-08 | Tails stopped on a node with a stalled disk, which now ends its subscriptions | Holds |
 
 ## Operations and security

@@ -10,9 +10,18 @@ Its join replaces the `Member` that recorded the loss. Until a later join or bar
 
 **Test,** expected to fail: `LostMemberScenarioTest.partitionResumesAfterARestartBetweenTheSecondAndThirdJoin`. It delays zone c's join, and shows `SOURCE_MISSING` deterministically.
 
-**Rejected,** on paper:
+## Attempts
 
-- Tightening R18, so that every substitute's set omits the lost member. Zone c's join must retain all nodes of the other vacant zones, so no set permits both joins, and the controller has to order them.
-  If the first joiner answers but cannot join, the partition then has no quorum although two zones are healthy. `substituteCompletesAQuorumWhileZoneCCannotJoin` requires that availability.
-  A timeout that alternates the order would be a new mechanism in the controller.
-- A loss flag in the commit set's entry. It removes the cause, but changes the stored format and the sufficiency of sources (R21). There was no time to validate that in the membership model.
+**The substitute joins first and alone.** R18 was tightened, so that every substitute's set omits the lost member, and the controller proposed the substitute alone if it completed a quorum. The test above passed.
+But zone c's join must retain all nodes of the other vacant zones, so that set does not permit it. While the substitute answered and could not join, the partition had no quorum although two zones were healthy:
+`zoneCCompletesAQuorumWhileTheSubstituteCannotJoin` failed in five of five seeds. The opposite order is excluded by `substituteCompletesAQuorumWhileZoneCCannotJoin`.
+A timeout that falls back to concurrent joins would only narrow the window, and was not built.
+
+**The substitute's join drops the lost member from the set that it installs,** if there are three zones and the set names all of them. All of `LostMemberScenarioTest` passed, and 300 seeds of outage sequences.
+It is not released, because it relaxes R18: the installed set was never proposed. The wait costs one repeated command, and an error in that rule would cost records.
+
+- The argument for it: a history without that join still has the lost member, which is not continuous. Its next change therefore needs answers from both other zones (R21), and those are witnesses of the smaller set too. This does not hold with five zones.
+- The membership model, with more frequent losses, found no violation in 250,000 seeds with 26,000 such joins. That is weak evidence: it also passed the same change with five zones, in 40,000 seeds, for which
+  [a counterexample is suspected](lost-member-replaced-first.md).
+
+**Not built:** a loss flag in the commit set's entry. It changes the stored format and the sufficiency of sources (R21).

@@ -56,6 +56,15 @@ A third attempt found that every fix must weaken R21 or R23. Take the state at t
 To a1 and b1 this is the other test, except for what c1 says. They lose the record unless their join depends on an answer of c1, which cannot store the join's generation. R21 and R23 count only stored
 answers, because a restart would erase any other. The first two designs above are the two ways to count one. The first would not even keep the other fix whole: a join also reads its sources' pages of deleted logs from their disks.
 
+A fourth attempt built two changes, ran the scenarios with stalled disks, and discarded both:
+
+| Change | Result |
+|---|---|
+| A stalled disk is excluded 10 s later | `stalledDiskRecoversAsAnotherZoneFails` passes in five of five seeds. Both `restartDoesNotWaitFor` tests fail in all seeds, and not just for 10 s: after the restart no barrier can exclude the stalled node, so commits wait until its disk recovers |
+| A stall ends with the first completed write, however late | The node rejoins 0.2 s after its disk recovers instead of 0.4 s, and the test still fails. A disk that completes one write every few seconds would count as recovered after each |
+
+In the simulator the window is thus from 2.4 s after the start of a stall until 0.4 s after its end. For that window the behavior is a regression against 0.3.0.
+
 The exclusion is not undone, because the wait that it removed had no time limit: any restart, at any time during a stall, stopped every log.
 
 ## Rejected, and wrong guesses

@@ -13,12 +13,12 @@ Node a has the tail and cannot read it, b has restarted without it, and c never 
 1. Only a received the tail, and its sector is bad. The tail must be dropped for the join to finish.
 2. a and b acknowledged it, b's disk lost it unnoticed, and a's error is transient. Dropping it loses a commit.
 
-Each has one faulty disk, so both are in the fault model. No timeout separates them.
+Each has one faulty disk, so both are in the fault model. No timeout separates them. [waiting-cases](waiting-cases.md#an-unreadable-tail) extends this to every position with which b could join, and names the test that is expected to fail.
 
 | Option | Assessment |
 |---|---|
 | Drop the tail if the other sources show that it was not committed | Existed: the join discards the donor if the others are sufficient. With b restarted, they never are |
-| Join, but abstain from that one log | Needs a durable flag in every replica state, which joins, relays and recovery must propagate. The log still waits for an operator. Not built |
+| Join, but abstain from that one log | Needs a durable flag in every replica state, which joins, relays and recovery must propagate. The log still waits for an operator. A variant with the promise as the flag [was built, and made the wait permanent](waiting-cases.md#an-unreadable-tail) |
 | Join at the donor's position without the records | b would acknowledge records that it lacks |
 | **Read each record from any source that has it** (chosen) | Only sources at the donor's exact position were asked, each for the whole tail. A segment's index never has two records, so a shorter tail can supply the unreadable part |
 | **Treat the rest as the case that already waits** (chosen) | An unreadable source is a missing source of one partition |
