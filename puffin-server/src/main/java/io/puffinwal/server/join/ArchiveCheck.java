@@ -82,6 +82,10 @@ final class ArchiveCheck {
   }
 
   private void handleComparison(ArchiveComparison comparison, MetadataEntry laterEntry) {
+    if (!comparison.isComplete(laterEntry)) {
+      // Waiting would let one lost archive block every log of the partition.
+      context.table().deferComparison(comparison);
+    }
     Segment segment = comparison.earlierEntry().findOpenSegment();
     if (segment != null) {
       maxCountBySegmentId.put(

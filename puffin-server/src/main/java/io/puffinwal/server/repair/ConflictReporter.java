@@ -38,15 +38,13 @@ import org.slf4j.LoggerFactory;
 final class ConflictReporter implements ReplicaTable.ConflictListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConflictReporter.class);
 
-  /** Bounds the memory of the replaced entries. One contradiction suffices to stop a partition. */
-  private static final int MAX_COMPARISON_COUNT = 64;
-
   private final NodeContext context;
   private final Set<QuorumLogId> checkedSegmentIds = new HashSet<>();
-  private int comparisonCount;
+  private final ArchiveComparisonQueue comparisons;
 
   ConflictReporter(NodeContext context) {
     this.context = context;
+    comparisons = new ArchiveComparisonQueue(context);
   }
 
   @Override
@@ -95,14 +93,15 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
   /** A voter must not delay its response, so unlike a joiner it reads the archives afterwards. */
   @Override
   public void handleSkippedEpochs(QuorumLogId id, ReplicaState earlier, ReplicaState later) {
-    ArchiveComparison comparison =
-        comparisonCount < MAX_COMPARISON_COUNT
-            ? ArchiveComparison.createIfNeeded(id, earlier, later)
-            : null;
+    ArchiveComparison comparison = ArchiveComparison.createIfNeeded(id, earlier, later);
     if (comparison != null) {
-      comparisonCount++;
-      context.loop().execute(() -> comparison.compareRanges(context, _ -> comparisonCount--));
+      comparisons.submitComparison(comparison);
     }
+  }
+
+  @Override
+  public void deferComparison(ArchiveComparison comparison) {
+    comparisons.deferComparison(comparison);
   }
 
   private static ClusterState markConflict(ClusterState state, int partition) {

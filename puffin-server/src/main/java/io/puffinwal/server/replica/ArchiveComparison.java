@@ -35,8 +35,17 @@ public record ArchiveComparison(
       return null;
     }
     MetadataEntry earlierEntry = MetadataEntries.decodeEntry(earlier);
-    MetadataEntry laterEntry = earlierEntry == null ? null : MetadataEntries.decodeEntry(later);
-    if (earlierEntry == null || laterEntry == null) {
+    return earlierEntry == null ? null : createIfNeeded(id, earlier, earlierEntry, later);
+  }
+
+  /** The same with the decoded entry of {@code earlier}, or its {@link #summarizeEarlierEntry}. */
+  public static @Nullable ArchiveComparison createIfNeeded(
+      QuorumLogId id, ReplicaState earlier, MetadataEntry earlierEntry, ReplicaState later) {
+    MetadataEntry laterEntry =
+        earlier.position().epoch() < later.position().epoch()
+            ? MetadataEntries.decodeEntry(later)
+            : null;
+    if (laterEntry == null) {
       return null;
     }
     List<Archive> earlierArchives = earlierEntry.history().archives();
@@ -58,9 +67,36 @@ public record ArchiveComparison(
   }
 
   /**
+   * Returns {@code earlierEntry} in constant size: without segments, and with only its last range
+   * and its last archive. The omitted epochs count as forgotten, so they contradict nothing.
+   */
+  public MetadataEntry summarizeEarlierEntry() {
+    EpochHistory history = earlierEntry.history();
+    List<Archive> archives = copyLastItem(history.archives());
+    List<EpochHistory.Range> ranges = copyLastItem(history.ranges());
+    long oldestEpoch =
+        ranges.isEmpty() && !archives.isEmpty() ? archives.getLast().firstEpoch() : firstEpoch;
+    return earlierEntry
+        .withSegments(List.of())
+        .withHistory(
+            new EpochHistory(
+                Math.max(history.oldestResolvableEpoch(), oldestEpoch), archives, ranges));
+  }
+
+  private static <T> List<T> copyLastItem(List<T> items) {
+    return items.isEmpty() ? List.of() : List.of(items.getLast());
+  }
+
+  /** Returns true if {@code loadedLater}, from {@link #compareRanges}, lacks no needed archive. */
+  public boolean isComplete(MetadataEntry loadedLater) {
+    return loadedLater.findArchive(this::isRequired) == null;
+  }
+
+  /**
    * Stops the partition if the ranges contradict each other. Then passes the later entry with its
    * loaded archives to {@code onDone}, possibly during this call. An unavailable archive is not
-   * compared, because nodes delete one that a later archive has absorbed.
+   * compared. Nodes delete those of a replaced entry, but the caller must repeat a comparison that
+   * is not {@link #isComplete}, with a current entry.
    */
   public void compareRanges(NodeContext context, Consumer<MetadataEntry> onDone) {
     // This node may be the only one that stores the archives of its history.

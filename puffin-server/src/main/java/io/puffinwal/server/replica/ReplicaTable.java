@@ -42,6 +42,9 @@ public final class ReplicaTable {
 
     /** Called when a voter has replaced an entry with one that is more than one epoch later. */
     void handleSkippedEpochs(QuorumLogId id, ReplicaState earlier, ReplicaState later);
+
+    /** Called when a join could not read an archive of the later entry of {@code comparison}. */
+    void deferComparison(ArchiveComparison comparison);
   }
 
   /** Learns of segment replicas as they enter and leave the table. */
@@ -151,6 +154,11 @@ public final class ReplicaTable {
   /** Stops the partition of {@code id}, whose two states are proven to be of two histories. */
   public void reportConflict(QuorumLogId id, ReplicaState left, ReplicaState right) {
     Objects.requireNonNull(conflictListener).stopPartition(id, left, right);
+  }
+
+  /** Repeats {@code comparison} in the background, until its archives are available. */
+  public void deferComparison(ArchiveComparison comparison) {
+    Objects.requireNonNull(conflictListener).deferComparison(comparison);
   }
 
   public String getNodeId() {

@@ -159,6 +159,26 @@ class RacingOpenScenarioTest extends Scenario {
     assertThat(owner.isFenced()).isFalse();
   }
 
+  /** The owner receives the same responses as in the expected failure, but can never commit. */
+  @RepeatedTest(SEED_COUNT)
+  void crashedOpenAtAMajorityFencesTheWriterWhileAZoneIsSilent() {
+    SimulatedWriter owner = openBelowPromiseOfZoneC();
+    dropMessages(matchSender(owner.getClient()).and(matchReceiverZones(ZONE_B)));
+    SimulatedClient opener = startClient();
+    runMillis(500);
+    disconnect(opener, ZONE_A);
+    HeldMessages segmentSeals =
+        holdMessages(matchSender(opener).and(matchSegmentRequests(MessageType.SEAL)));
+    opener.openWriter(log, 101);
+    waitUntil(() -> segmentSeals.getCount() > 0);
+    killClient(opener);
+
+    owner.rollSegment(0);
+    runMillis(2000);
+
+    assertThat(owner.isFenced()).isTrue();
+  }
+
   private SimulatedWriter openBelowPromiseOfZoneC() {
     SimulatedClient failedOpener = startClient();
     runMillis(500);

@@ -3,6 +3,7 @@ package io.puffinwal.simulation.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
@@ -19,6 +20,7 @@ import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -70,7 +72,7 @@ class UnforkedConflictTest extends RebuildFixture {
     PuffinClient client = createClient();
     waitForResult(waitForResult(client.openWriter(LOG_NAME)).appendRecord(new byte[1]));
     cluster.runFor(SETTLING_DURATION);
-    QuorumLogId segmentId = getOpenSegmentId();
+    QuorumLogId segmentId = getOpenSegmentId(metadataLogId);
     waitForResult(client.openWriter(LOG_NAME));
     cluster.runFor(SETTLING_DURATION);
     LogStore store = cluster.getNode("c0").getStore();
@@ -97,7 +99,7 @@ class UnforkedConflictTest extends RebuildFixture {
   void takeoverDoesNotHideTheRecordsOfAnOpenSegment() {
     runClient(client -> client.openWriter(LOG_NAME));
     cluster.runFor(SETTLING_DURATION);
-    QuorumLogId segmentId = getOpenSegmentId();
+    QuorumLogId segmentId = getOpenSegmentId(metadataLogId);
     Runnable reconnect = isolateThirdNode();
     commitOnThirdNode(segmentId, 1, 0, "first-history".getBytes(UTF_8));
     for (int count = 0; count < 3; count++) {
@@ -111,14 +113,49 @@ class UnforkedConflictTest extends RebuildFixture {
     assertThat(hasConflict()).isTrue();
   }
 
-  private QuorumLogId getOpenSegmentId() {
+  /** The other log shows no contradiction, because c0 has never received its lost record. */
+  @Test
+  void conflictStopsAnotherLogThatHasLostARecord() {
+    String otherName = findLog(metadataLogId.partition());
+    PuffinClient client = createClient();
+    LogWriter writer = openInPartition(client, metadataLogId.partition(), otherName);
+    cluster.runFor(SETTLING_DURATION);
+    QuorumLogId segmentId =
+        getOpenSegmentId(cluster.getState().getMetadataLogId(LogName.of(otherName)));
+    Runnable reconnect = isolateThirdNode();
+    MetadataEntry entry = MetadataEntry.NONE.startEpoch(1, 1, 0, 0);
+    commitOnThirdNode(metadataLogId, 1, 0, MetadataEntryCodec.encode(entry));
+    waitForResult(client.openWriter(LOG_NAME));
+    long lostSequence = waitForResult(writer.appendRecord(new byte[1]));
+    client.close();
+    cluster.runFor(SETTLING_DURATION);
+    for (String nodeId : List.of("a0", "b0")) {
+      LogStore store = cluster.getNode(nodeId).getStore();
+      store.removeLog(
+          store.listLogs().stream().filter(log -> log.getId().equals(segmentId)).findFirst().get());
+      store.probeDisk();
+    }
+    cluster.runFor(Duration.ofMillis(20));
+    killNodes(nodeIds);
+    reconnect.run();
+    startNodes(nodeIds);
+
+    CompletableFuture<Long> append =
+        createClient().openWriter(otherName).thenCompose(next -> next.appendRecord(new byte[2]));
+    cluster.runFor(TIMEOUT);
+
+    assertThat(append).as("lostSequence=%d", lostSequence).isCompletedExceptionally();
+    assertThat(hasConflict()).isTrue();
+  }
+
+  private QuorumLogId getOpenSegmentId(QuorumLogId id) {
     return cluster.getNode("c0").getStore().listLogs().stream()
-        .filter(log -> log.getId().equals(metadataLogId))
+        .filter(log -> log.getId().equals(id))
         .map(log -> MetadataEntryCodec.decode(log.getState().copyEntryPayload()))
         .findFirst()
         .orElseThrow()
         .findOpenSegment()
-        .getId(metadataLogId.name());
+        .getId(id.name());
   }
 
   private Runnable isolateThirdNode() {
