@@ -9,8 +9,8 @@
 **Cause.** Ranges were compared only if both entries listed them.
 
 **Fix (R22).** If one entry has archived the last epoch in which the earlier entry has records, a node reads the archives from that epoch on and compares the ranges (`ArchiveComparison`). Two entries that agree on an epoch's sequences and opening
-share the history before it. Ranges are final, so this holds without an accepted fork too. A join or barrier does it before it replaces an entry (`ArchiveCheck`). A voter does it after it has skipped epochs, for at most 64 logs at a time.
-An unavailable archive is skipped, because a later one may have absorbed it.
+share the history before it. Ranges are final, so this holds without an accepted fork too. A join or barrier does it before it replaces an entry (`ArchiveCheck`). A voter does it after it has skipped epochs.
+A comparison that cannot run at once is [deferred](deferred-archive-comparisons.md).
 
 **Tests.** `archivesDoNotHideAConflict` in `AcceptedForkTest` and `UnforkedConflictTest`.
 

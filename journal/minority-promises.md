@@ -22,6 +22,14 @@ The simulator's progress check is as strict again as before that seed.
 With one zone silent and another refusing, the writer sees the same as if an opener had won both and then crashed. It can never commit again in that case, so waiting would violate PROGRESS, and a higher epoch of its own could fence a real successor.
 It is therefore fenced, and `failedOpenAtAMinorityFencesNoLaterWriter` stays an expected failure.
 
+`crashedOpenAtAMajorityFencesTheWriterWhileAZoneIsSilent` scripts that other run. The writer has three choices in both:
+
+- **Wait.** Tried on 2027-01-10: only a quorum of refusals fenced it. The expected failure passed, but in the other run the writer stayed unfenced in all five seeds, although it could never commit its entry. Discarded.
+- **Count the refusing voter.** In the other run the opener may only be paused. It then settles the tail, and later appends of the earlier epoch violate P3.
+- **Seal above the promise.** Epochs are the application's fencing tokens, and a metadata log has no ballot between two of them. The holder of a lower token would fence the only open, whose token is higher, and use up the next one.
+
+Nor can the writer's own open avoid the state: PROGRESS requires it to succeed while the promising zone is unreachable.
+
 ## A node's recovery at such a promise
 
 `TailCompleter` still starts a recovery (R25) after one refusal, and its comment said that this fences no one. That is no longer true, but the behavior is right.
