@@ -27,7 +27,7 @@ A voter now decodes both entries for every skipped epoch, also beyond 64 logs. A
 
 ## Still open
 
-Each case is an expected failure in `DeferredComparisonTest`.
+Each case is an expected failure, the first three in `DeferredComparisonTest`.
 
 **A restart, or an exhausted budget, before the archive is read.** The attempt made the join wait for the archive, so that the unreplaced entry was the durable evidence. An entry that names a nonexistent archive then blocked the join of the whole partition for good, which
 `archiveThatNoNodeStoresBlocksNoJoin` shows. It was discarded. Summaries on disk would survive a restart, but need a new format and a budget too. They were not tried.
@@ -37,3 +37,5 @@ A hash chain does not help, because its check needs the forgotten links.
 
 **The earlier entry lists no range, and its last archive is deleted.** Its last epoch with records is then described nowhere. Within one history nodes must delete an absorbed archive (R15), whichever absent node still refers to it, so the absence proves nothing.
 The reference still has the end sequence, which could reveal histories of different lengths but not of equal ones. That partial rule was not tried.
+
+**An open segment after an accepted fork** (`AcceptedForkTest.unavailableArchiveDoesNotHideTheRecordsOfAnOpenSegment`). Only the join can compare its records, because nodes delete them afterwards. Without the archive it knows only the archive's end, and waiting is the attempt above.

@@ -10,6 +10,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.storage.disk.MemoryDisk;
@@ -203,6 +204,48 @@ class AcceptedForkTest extends RebuildFixture {
     assertThat(records)
         .extracting(record -> new String(record.payload(), UTF_8))
         .containsExactly("second-history");
+  }
+
+  @Test
+  void archivesDoNotHideTheRecordsOfAnOpenSegment() {
+    createForkInArchivedEmptyEpoch();
+
+    acceptFork();
+
+    assertThat(cluster.getState().getMembership(0).hasConflict()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the join compares an open segment, and it does not wait for an archive",
+      withExceptions = AssertionError.class)
+  void unavailableArchiveDoesNotHideTheRecordsOfAnOpenSegment() {
+    createForkInArchivedEmptyEpoch();
+    Runnable allowReads =
+        cluster
+            .machines
+            .getNetwork()
+            .addDropFilter(
+                delivery -> delivery.message() instanceof Read read && read.id().isArchive());
+
+    acceptFork();
+    cluster.runFor(TIMEOUT);
+    allowReads.run();
+    cluster.runFor(TIMEOUT);
+
+    assertThat(cluster.getState().getMembership(0).hasConflict()).isTrue();
+  }
+
+  /** Epoch 2 has a record only in the second history, and the first has archived that epoch. */
+  private void createForkInArchivedEmptyEpoch() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    createFork(
+        () -> {
+          runClient(client -> client.openWriter(name));
+          writeEpochs(name, 60, "first-history");
+        },
+        () -> writeEpochs(name, 1, "second-history"));
   }
 
   private void writeEpochs(String name, int epochCount, String payload) {
