@@ -60,6 +60,11 @@ public interface EventLoop extends Executor {
     return Instant.now();
   }
 
+  /** Returns {@link #getWallClockTime} as Unix time. Every append calls it. */
+  default long getWallClockMillis() {
+    return getWallClockTime().toEpochMilli();
+  }
+
   /**
    * Returns the CPU time that the loop's thread has used, or 0 if it is not measured. Call it on
    * the loop.

@@ -142,6 +142,11 @@ class IoLoop implements EventLoop {
   }
 
   @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

@@ -7,6 +7,8 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
@@ -28,11 +30,7 @@ class RunningClockScenarioTest extends DirectClientScenario {
     assertAppendHasCurrentTime();
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "Until nodes answer, a stopped monotonic clock resembles a step of the wall clock",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(2)
   void firstAppendAfterASuspensionHasTheCurrentTime() {
     startWriter();
     suspendProcess(Duration.ofSeconds(30));
@@ -93,11 +91,7 @@ class RunningClockScenarioTest extends DirectClientScenario {
     assertAppendHasCurrentTime();
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "A step back by less than a pause resembles a jump of the monotonic clock",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(2)
   void shortStepOfTheWallClockInAPauseShiftsNoTimestamp() {
     startWriter();
     process.pause();
@@ -155,6 +149,59 @@ class RunningClockScenarioTest extends DirectClientScenario {
   void openAdoptsTheCorrectionThatFollowedItsGrants() {
     startWriter();
     openSecondLog(MessageType.APPEND, () -> suspendProcess(Duration.ofSeconds(3)));
+
+    assertAppendHasCurrentTime();
+  }
+
+  @RepeatedTest(2)
+  void heldAppendsGetTheTimesOfTheirAcceptance() {
+    startWriter();
+    HeldMessages queries = holdMessages(matchType(MessageType.GET_STATUS));
+    suspendProcess(Duration.ofSeconds(3));
+    List<Long> expectedMillis = new ArrayList<>();
+    List<CompletableFuture<Long>> appends = new ArrayList<>();
+    for (int count = 0; count < 4; count++) {
+      expectedMillis.add(scheduler.getWallClockNanos() / 1_000_000);
+      appends.add(writer.appendRecord(new byte[count * 100]));
+      runMillis(100);
+    }
+    assertThat(appends).noneMatch(CompletableFuture::isDone);
+    queries.release();
+    appends.forEach(this::waitForResult);
+
+    assertThat(waitForResult(client.openReader("log").readRecords(1, 5, 10_000)))
+        .zipSatisfy(
+            expectedMillis,
+            (record, millis) ->
+                assertThat(record.timestampMillis()).isBetween(millis - 50, millis + 50));
+  }
+
+  @RepeatedTest(2)
+  void heldAppendCommitsWithoutAnEstimate() {
+    startWriter();
+    dropMessages(matchType(MessageType.GET_STATUS));
+    process.shiftWallClock(Duration.ofHours(1));
+    CompletableFuture<Long> append = writer.appendRecord(new byte[1]);
+    // A clock that keeps stepping must not extend the hold.
+    for (int count = 0; count < 25; count++) {
+      runMillis(100);
+      process.shiftWallClock(Duration.ofHours(1));
+    }
+
+    assertThat(append).isCompletedWithValue(1L);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "Appends wait for the nodes' time for 2 s at most",
+      withExceptions = AssertionError.class)
+  void appendAfterASuspensionHasTheCurrentTimeIfTheNodesAnswerLate() {
+    startWriter();
+    Runnable stopDropping = dropMessages(matchType(MessageType.GET_STATUS));
+    suspendProcess(Duration.ofSeconds(3));
+    runMillis(2_500);
+    stopDropping.run();
 
     assertAppendHasCurrentTime();
   }

@@ -115,6 +115,32 @@ class RestoredWriterTest {
   }
 
   @Test
+  void appendWhoseTimestampAnotherCopyHasCorrectedIsNotRejected() {
+    openWriters(1);
+    // Both copies read the original's clocks, whose monotonic one stops for 3 s.
+    copies.forEach(copy -> copy.process.pause());
+    cluster.runFor(Duration.ofSeconds(3));
+    copies.get(ORIGINAL).process.stepClock(Duration.ofSeconds(-3).toNanos());
+    copies.get(ORIGINAL).process.shiftWallClock(Duration.ofSeconds(3));
+    CompletableFuture<Long> originalOutcome = appendRecord(ORIGINAL, "pending");
+    CompletableFuture<Long> restoredOutcome = appendRecord(RESTORED, "pending");
+    copies.get(ORIGINAL).takeSnapshot();
+    copies.get(ORIGINAL).process.resume();
+    waitForValue(originalOutcome);
+    // The snapshot's hold ends without a correction.
+    Runnable reconnect =
+        cluster.cutLinks((source, destination) -> destination.equals("copy" + RESTORED));
+    copies.get(RESTORED).restoreSnapshot(2, true);
+    cluster.runFor(Duration.ofSeconds(3));
+    reconnect.run();
+
+    assertThatThrownBy(() -> waitForValue(restoredOutcome))
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertResolveIsRefused(RESTORED);
+    assertThat(checkHistory()).containsExactly("shared", "pending");
+  }
+
+  @Test
   void displacedOriginalDoesNotAcknowledgeItsAppend() {
     openWriters(1);
     copies.get(ORIGINAL).takeSnapshot();

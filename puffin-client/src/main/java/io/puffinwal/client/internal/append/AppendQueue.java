@@ -50,6 +50,8 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   /** Nodes report whole seconds, so a smaller difference can be an error of the estimate. */
   private static final long MAX_CLOCK_ERROR_MILLIS = 1000;
 
+  private static final long NO_HOLD = Long.MAX_VALUE;
+
   private record CapacityWaiter(int payloadBytes, CompletableFuture<Void> future) {}
 
   private final AppendContext context;
@@ -82,6 +84,12 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   private LeaseGroup leaseGroup = LeaseGroup.NONE;
   private boolean isStorageFull;
   private @Nullable PuffinException stopCause;
+
+  /** R28: the first sequence that waits for the nodes' time, or NO_HOLD. Guarded by this. */
+  private long heldStart = NO_HOLD;
+
+  /** The value of {@link #clockStartMillis} at {@link #heldStart}. Guarded by this. */
+  private long heldClockStartMillis;
 
   /** Only the event loop writes it, so the loop reads it without the lock. */
   private QueueListener listener = () -> {};
@@ -130,8 +138,49 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** Implements {@link LogWriter#appendRecord} for valid arguments. Thread-safe. */
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
-    long timeMillis = computeTimeMillis(context.clock().getNanoTime());
+    long loopNanos = context.cluster().getLoop().getNanoTime();
+    if (hasTimestamps && context.clock().isUnconfirmed(loopNanos)) {
+      holdAppends();
+    }
+    long timeMillis = computeTimeMillis(context.clock().convertTime(loopNanos));
     return appendRecord(buffer, offset, length, timeMillis, callback);
+  }
+
+  /** R28: keeps further appends in the backlog until {@link #releaseHeldAppends}. */
+  private synchronized void holdAppends() {
+    directFrames = null;
+    if (heldStart == NO_HOLD) {
+      heldStart = acceptedEnd;
+      heldClockStartMillis = clockStartMillis;
+      context.clock().recordHeldAppends();
+    }
+  }
+
+  /**
+   * R28: adds the clock's correction to the timestamps of the held appends, and sends them. No
+   * timestamp decreases, because a metadata entry may already depend on it as a bound.
+   */
+  public void releaseHeldAppends() {
+    synchronized (this) {
+      if (heldStart == NO_HOLD) {
+        return;
+      }
+      long startSequence = Math.max(heldStart, getSentEnd());
+      heldStart = NO_HOLD;
+      long correctionMillis = clockStartMillis - heldClockStartMillis;
+      long nowMillis = computeTimeMillis(context.clock().getNanoTime());
+      for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {
+        long timestampMillis = Math.min(nowMillis, append.timestampMillis + correctionMillis);
+        if (append.sequence >= startSequence && timestampMillis > append.timestampMillis) {
+          append.crc = computeCrcWithTimestamp(append, timestampMillis);
+          append.timestampMillis = timestampMillis;
+          lastTimestampMillis = Math.max(lastTimestampMillis, timestampMillis);
+        }
+      }
+    }
+    if (hasBacklog()) {
+      listener.handleQueueChange();
+    }
   }
 
   private long computeTimeMillis(long steadyNanos) {
@@ -290,6 +339,18 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
       return record.payload().length == expectedBytes
           && finishCrc(crc, timestampMillis) == expectedCrc;
     };
+  }
+
+  /**
+   * R29: returns true if {@code record} has the payload of the first pending append, whatever its
+   * timestamp. A clone may have corrected that. The appender must be closed.
+   */
+  public synchronized boolean hasPayloadOf(LogRecord record) {
+    PendingAppend append = requireNonNull(backlog.getFirst());
+    CRC32C crc = new CRC32C();
+    crc.update(record.payload());
+    return record.payload().length == append.payloadBytes
+        && finishCrc(crc, append.timestampMillis) == append.crc;
   }
 
   /** R29: counts all accepted appends as sent, because a clone of this process may hold them. */
@@ -500,7 +561,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
    */
   synchronized int sendBacklog(FrameBuilder frames, long maxEnd, boolean permitsDirect) {
     long previousInFlightBytes = getInFlightBytes();
-    long endSequence = findSendableEnd(maxEnd);
+    long endSequence = findSendableEnd(Math.min(maxEnd, heldStart));
 
     while (getFramedEnd() < endSequence) {
       int count = frames.addRecords(this, requireNonNull(backlog.getFirst()), endSequence);
@@ -546,6 +607,13 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
       }
     }
     return (int) crc.getValue();
+  }
+
+  /** A CRC is linear, so this reads no payload, and a corrupt one still fails its check. */
+  private static int computeCrcWithTimestamp(PendingAppend append, long timestampMillis) {
+    return append.crc
+        ^ finishCrc(new CRC32C(), append.timestampMillis)
+        ^ finishCrc(new CRC32C(), timestampMillis);
   }
 
   /** Returns the record's sequence, or -1 if it needs {@link #addToBacklog}. */

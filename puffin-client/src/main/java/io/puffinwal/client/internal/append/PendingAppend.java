@@ -11,11 +11,11 @@ final class PendingAppend {
   final long sequence;
   final int payloadBytes;
 
-  /** The timestamp, or {@link #NO_TIMESTAMP}. */
-  final long timestampMillis;
+  /** The timestamp, or {@link #NO_TIMESTAMP}. Only a held append's can change. */
+  long timestampMillis;
 
-  /** The CRC32C of the application's payload and the timestamp. It is never computed again. */
-  final int crc;
+  /** The CRC32C of the application's payload and the timestamp. The payload is read only once. */
+  int crc;
 
   /** Empty if the record is never sent again. */
   final byte[] payload;

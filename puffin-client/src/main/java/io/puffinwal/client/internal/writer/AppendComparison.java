@@ -20,6 +20,8 @@ final class AppendComparison {
     EQUAL,
     /** The same epoch has another record at the sequence of the first pending append. */
     DIFFERENT,
+    /** That record differs only in its timestamp, so it may be a clone's copy of the append. */
+    AMBIGUOUS,
     /** The record at that sequence has been truncated. */
     TRUNCATED,
     /** The epoch's records end at that sequence, or the read has failed. */
@@ -81,6 +83,11 @@ final class AppendComparison {
       return Outcome.UNDECIDED;
     }
     // A page lies within one segment, so all its records have the same epoch.
-    return records.stream().allMatch(queue::commitIfEqual) ? Outcome.EQUAL : Outcome.DIFFERENT;
+    for (LogRecord record : records) {
+      if (!queue.commitIfEqual(record)) {
+        return queue.hasPayloadOf(record) ? Outcome.AMBIGUOUS : Outcome.DIFFERENT;
+      }
+    }
+    return Outcome.EQUAL;
   }
 }

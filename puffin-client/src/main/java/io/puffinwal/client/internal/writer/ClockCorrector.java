@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.writer;
 
+import io.puffinwal.client.internal.append.SteadyClock;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
@@ -9,6 +10,7 @@ import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * R28: compares the clocks of one event loop's writers with those of the nodes, after a jump of a
@@ -18,13 +20,18 @@ final class ClockCorrector implements Watcher {
   /** A monotonic clock drifts by 30 ms in this time at 500 ppm. */
   private static final Duration PERIOD = Duration.ofMinutes(1);
 
+  /** Appends wait for a conclusive estimate for 2 s at most, so no clock can stop them. */
+  private static final long MAX_HOLD_TICKS = Duration.ofSeconds(2).dividedBy(NodeChannel.TICK);
+
   private final WriterContext context;
   private final ClusterView cluster;
+  private final SteadyClock clock;
   private final Collection<OwnedLog> logs;
   private final Backoff backoff = new Backoff(Duration.ofMillis(100), PERIOD);
 
   private long nextQueryTick = PERIOD.dividedBy(NodeChannel.TICK);
   private boolean isQuerying;
+  private int unconfirmedTickCount;
 
   /** Whether a local clock may have jumped since the start of the last query. */
   private boolean hasJumped;
@@ -33,13 +40,17 @@ final class ClockCorrector implements Watcher {
     this.context = context;
     this.logs = logs;
     cluster = context.cluster();
+    clock = context.scheduler().getClock();
   }
 
   @Override
   public void handleTick() {
-    if (context.scheduler().getClock().recordSample()) {
+    if (clock.recordSample()) {
       hasJumped = true;
       backoff.resetDelay();
+    }
+    if (!clock.isUnconfirmed() || ++unconfirmedTickCount > MAX_HOLD_TICKS) {
+      releaseAppends();
     }
     if (!isQuerying && !logs.isEmpty() && (hasJumped || cluster.getTick() >= nextQueryTick)) {
       startQuery();
@@ -76,7 +87,7 @@ final class ClockCorrector implements Watcher {
 
   private void handleEstimate(ClockEstimate estimate) {
     // A process that was suspended during the query has received old times.
-    hasJumped |= context.scheduler().getClock().recordSample();
+    hasJumped |= clock.recordSample();
     if (hasJumped || !estimate.isConclusive()) {
       scheduleRetry();
       return;
@@ -85,6 +96,15 @@ final class ClockCorrector implements Watcher {
     context.referenceClock().recordEstimate(estimate);
     backoff.resetDelay();
     scheduleQuery(PERIOD);
+    releaseAppends();
+  }
+
+  private void releaseAppends() {
+    unconfirmedTickCount = 0;
+    clock.confirmTime();
+    if (clock.pollHeldAppends()) {
+      List.copyOf(logs).forEach(log -> log.getQueue().releaseHeldAppends());
+    }
   }
 
   private void scheduleRetry() {

@@ -556,6 +556,9 @@ final class OwnedLog implements CallDispatcher.PendingCall {
           } else if (outcome == AppendComparison.Outcome.DIFFERENT) {
             hasClone = true;
             finishTermination(/* areSentAbsent= */ true);
+          } else if (outcome == AppendComparison.Outcome.AMBIGUOUS) {
+            hasClone = true;
+            finishTermination(/* areSentAbsent= */ false);
           } else if (outcome == AppendComparison.Outcome.TRUNCATED && hasClone) {
             finishTermination(/* areSentAbsent= */ false);
           } else if (outcome == AppendComparison.Outcome.TRUNCATED && range != null) {
