@@ -11,4 +11,4 @@ And `ClockCorrector` corrected only open logs, so a log that opened after its qu
 
 **Tests.** In `RunningClockScenarioTest`: `jumpOfTheMonotonicClockBeforeTheGrantsOfAnOpenShiftsNoTimestamp`, its form with `After`, and `openAdoptsTheCorrectionThatFollowedItsGrants`. All three fail without the fix.
 
-**Cost.** None. An append reads the same clocks as before. The cases that [running-clocks](running-clocks.md) leaves open apply during an open too.
+**Cost.** None. An append reads the same clocks as before. The cases that [held-appends](held-appends.md) leaves open apply during an open too.

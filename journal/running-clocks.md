@@ -1,3 +1,5 @@
+Superseded in part by [held-appends](held-appends.md), which fixes the first appends after a suspension and after a step in a pause.
+
 # An open writer kept a wrong time
 
 2027-01-09. Found by an independent tester (a model), client part.
