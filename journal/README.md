@@ -237,7 +237,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [recovery-at-replica-limit](recovery-at-replica-limit.md) | 2027-01-09 | Recovered segments use the spare heap, and an entry commits a refused truncation | Holds; open beyond that heap |
 | [recovered-segments-exhaust-the-heap](recovered-segments-exhaust-the-heap.md) | 2027-01-09 | Recovered segments use at most 3/2 of the limit on small heaps too | Holds; opens and appends can still wait |
 | [minority-promises](minority-promises.md) | 2027-01-09 | A minority's promise fences a writer only if the other voters do not answer | Holds |
-| [faulty-writers](faulty-writers.md) | 2027-01-09 | Nodes refuse invalid entries. Two histories and announced records cannot be confined | Holds |
+| [faulty-writers](faulty-writers.md) | 2027-01-09 | Nodes refuse invalid entries. Attempts to confine two histories and announced records failed | Holds |
 | [flag-during-rebuild](flag-during-rebuild.md) | 2027-01-09 | A rebuild repeats its write if the store has only been flagged | Holds |
 | [cloned-witnesses](cloned-witnesses.md) | 2027-01-09 | With five or seven zones, witnesses must include enough continuous nodes | Holds |
 | [failed-process-supersedes-replacement](failed-process-supersedes-replacement.md) | 2027-01-09 | An in-process restart yields to a later process | Holds |
@@ -259,6 +259,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [ambiguous-segments](ambiguous-segments.md) | 2027-01-09 | After an accepted fork, joins compare the records of 0.2.0 | Holds |
 | [conflict-after-empty-takeovers](conflict-after-empty-takeovers.md) | 2027-01-09 | Epoch ranges and open segments reveal conflicts that segment lists hide | Holds |
 | [conflict-in-archives](conflict-in-archives.md) | 2027-01-09 | Nodes compare archived ranges, and the end of a segment that was closed without a marker | Holds; one case is open |
+| [deferred-archive-comparisons](deferred-archive-comparisons.md) | 2027-01-10 | A node repeats a comparison of archived ranges that cannot run at once | Holds; four cases are open |
 | [segments-of-given-up-disks](segments-of-given-up-disks.md) | 2027-01-09 | Unlisted segments stay while a given-up disk or a kept copy exists | Holds |
 | [archived-segments-of-deleted-logs](archived-segments-of-deleted-logs.md) | 2027-01-09 | The collector reads a released archive while unlisted segments stay | Holds |
 | [orphans-block-removal](orphans-block-removal.md) | 2027-01-09 | The missing records of orphans do not block the removal of a node that they wait for | Holds |
