@@ -120,6 +120,10 @@ class ResourceLimitsIT {
     waitUntilLogged(logFile, "Too many connections");
     waitUntilLogged(logFile, "connection buffers are full");
     assertThat(Files.readAllLines(logFile)).hasSizeLessThan(1000);
+    // One per tombstone generation of 30 s, within the test's timeout.
+    assertThat(Files.readAllLines(logFile))
+        .filteredOn(line -> line.contains("Too many logs"))
+        .hasSizeBetween(1, 11);
     String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
     assertThat(Long.parseLong(status.replaceAll("(?s).*VmHWM:\\s+(\\d+).*", "$1")))
         .isLessThan(MEMORY_KIB);
@@ -216,6 +220,9 @@ class ResourceLimitsIT {
     assertThat(((Failure) response).description()).contains("Too many logs");
     // The documented limit for 512 MiB. Only every 1,001st seal has a response.
     assertThat(logCount).isBetween(52_000, 52_428 + 1001);
+    for (int count = 0; count < 20; count++) {
+      assertThat(executeRequest(socket, createSeal(logCount, 1))).isInstanceOf(Failure.class);
+    }
     assertThat(((StatusResponse) executeRequest(socket, createSeal(0, 2))).result())
         .isEqualTo(Result.OK);
   }

@@ -1,6 +1,7 @@
 package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.message.FrameAck;
+import io.puffinwal.protocol.message.Result;
 import io.puffinwal.server.session.Session;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -92,6 +93,12 @@ final class FrameAcknowledger {
 
     void addRefusal(FrameAck.Refusal refusal) {
       refusals.add(refusal);
+    }
+
+    /** Returns true if each of the frame's {@code entryCount} entries has {@link Result#FULL}. */
+    boolean areAllRefusedAsFull(int entryCount) {
+      return refusals.size() == entryCount
+          && refusals.stream().allMatch(refusal -> refusal.response().result() == Result.FULL);
     }
 
     void addHold() {

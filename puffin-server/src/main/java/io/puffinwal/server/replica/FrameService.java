@@ -88,7 +88,11 @@ final class FrameService {
       Result admission =
           table.checkSegmentAdmission(partition, header.confirmedTombstoneGeneration());
       executeEntries(session, frame, resolved, admission, ack);
-      streams.addUncommittedFrame(resolved);
+      // No watermark follows while all logs of a stream wait for space, so retries would fill the
+      // heap.
+      if (!ack.areAllRefusedAsFull(frame.getEntryCount())) {
+        streams.addUncommittedFrame(resolved);
+      }
       ack.releaseHold();
     }
     applyWatermark(stream, partition, header);

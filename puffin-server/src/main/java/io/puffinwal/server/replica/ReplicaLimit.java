@@ -79,6 +79,7 @@ public final class ReplicaLimit {
   private final double takeoverLimitRatio;
   private final long cursorBudgetBytes;
   private final Map<LogName, Integer> segmentCountsByName = new HashMap<>();
+  private final Map<String, Long> warnedGenerationsByProblem = new HashMap<>();
 
   /** The segments that have promised a recovery epoch, until their tombstones expire. */
   private final Set<QuorumLogId> recoveredIds = new ObjectOpenHashSet<>();
@@ -213,8 +214,9 @@ public final class ReplicaLimit {
     int otherCount = segmentCountsByName.getOrDefault(id.name(), 0) - countSegment(id, state);
     boolean isRefused =
         otherCount >= (getUsedRatio() < 1 + marginRatio ? LONG_LOG_SEGMENT_COUNT : 1);
-    if (isRefused) {
-      LOGGER.warn(describeLimit("Refusing appends to logs with too many segments"));
+    String problem = "Refusing appends to logs with too many segments";
+    if (isRefused && tryStartWarning(problem)) {
+      LOGGER.warn(describeLimit(problem));
     }
     return isRefused;
   }
@@ -231,13 +233,27 @@ public final class ReplicaLimit {
     if (!(isHeapFull || isDiskFull) || table.findReplica(id) != null) {
       return null;
     }
+    String heapProblem = isNewLog ? "Too many logs" : "Too many segments";
+    String problem = isHeapFull ? heapProblem : "No space for a new log";
     String description =
         isHeapFull
-            ? describeLimit(isNewLog ? "Too many logs" : "Too many segments")
-            : "No space for a new log: capacityBytes=%d. Truncate logs or add nodes."
-                .formatted(store.getStatistics().capacityBytes());
-    LOGGER.warn(description);
+            ? describeLimit(problem)
+            : "%s: capacityBytes=%d. Truncate logs or add nodes."
+                .formatted(problem, store.getStatistics().capacityBytes());
+    if (tryStartWarning(problem)) {
+      LOGGER.warn(description);
+    }
     return Failure.ofUnavailable(description);
+  }
+
+  /**
+   * Returns true once per {@code problem} and tombstone generation. Every waiting log repeats its
+   * request, and a warning for each would delay the work that frees replicas.
+   */
+  private boolean tryStartWarning(String problem) {
+    long generation = table.getTombstoneGeneration();
+    Long previousGeneration = warnedGenerationsByProblem.put(problem, generation);
+    return previousGeneration == null || previousGeneration != generation;
   }
 
   private String describeLimit(String problem) {

@@ -22,6 +22,7 @@ import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.replica.NodeMetrics;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -280,12 +281,7 @@ class FrameServiceTest {
 
   @Test
   void refusesRecordsButAppliesTheirCommitPositionAndTruncationsWhenFull() {
-    long index = 1;
-    do {
-      RecordBatch records = RecordBatch.create(SECOND_ID, index, List.of(new byte[256 << 10]));
-      sendFrame(writer, index, new Entry(1, index++, records));
-      assertThat(index).isLessThan(1000);
-    } while (waitForAck(writer).refusals().isEmpty());
+    long index = fillStore();
 
     sendFrame(writer, index, new Entry(0, 1, createRecord(FIRST_ID, 1)));
 
@@ -297,6 +293,24 @@ class FrameServiceTest {
 
     assertAck(writer, index + 1, index + 2);
     assertThat(getState(FIRST_ID).position()).isEqualTo(new Position(1, 1, 1));
+  }
+
+  @Test
+  void framesThatAFullNodeRefusesDoNotEvictAnUncommittedFrame() {
+    long sequence = fillStore();
+    Entry[] entries = new Entry[AppendFrame.MAX_ENTRY_COUNT];
+    Arrays.fill(entries, createEntry(1, sequence - 1));
+    sendFrame(writer, sequence, createTruncation(0, 1));
+
+    // Retaining 128 of these frames would exceed InboundStreamTable.MAX_UNCOMMITTED_BYTES.
+    for (int count = 1; count <= 128; count++) {
+      sendFrame(writer, sequence + count, entries);
+    }
+    sendFrame(
+        writer,
+        new AppendFrame.Header(0, STREAM_ID, 0, sequence, sequence + 1, ANY_TOMBSTONE_GENERATION));
+
+    assertThat(getState(FIRST_ID).commit()).isEqualTo(new Position(1, 1, 1));
   }
 
   @Test
@@ -341,6 +355,17 @@ class FrameServiceTest {
     assertThat(failure.code()).isEqualTo(Failure.Code.UNSUPPORTED_VERSION);
     assertThat(failure.description()).contains("clientVersions=1-1 nodeVersion=5");
     assertThat(client.isClosed()).isTrue();
+  }
+
+  /** Appends to {@link #SECOND_ID} until a frame is refused. Returns the next frame's sequence. */
+  private long fillStore() {
+    long index = 1;
+    do {
+      RecordBatch records = RecordBatch.create(SECOND_ID, index, List.of(new byte[256 << 10]));
+      sendFrame(writer, index, new Entry(1, index++, records));
+      assertThat(index).isLessThan(1000);
+    } while (waitForAck(writer).refusals().isEmpty());
+    return index;
   }
 
   private FrameAck assertAck(
