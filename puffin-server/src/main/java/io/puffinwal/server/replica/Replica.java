@@ -45,6 +45,9 @@ public final class Replica {
   int excessBytes;
   long lastWriterRefusalNanos;
 
+  /** The low 32 bits of the writer's commit position at {@link #lastWriterRefusalNanos}. */
+  int refusedCommitEnd;
+
   /** True once the writer has announced {@link io.puffinwal.protocol.message.Append#isDraining}. */
   boolean isDraining;
 

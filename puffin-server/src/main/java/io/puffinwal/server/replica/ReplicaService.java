@@ -50,7 +50,7 @@ public final class ReplicaService {
     metrics = context.metrics();
     loop = context.loop();
     tailFetcher = new TailFetcher(context);
-    relayLimit = new RelayLimit(loop, table.getLimit());
+    relayLimit = new RelayLimit(context);
     partitionCount = table.getPartitions().size();
     frames = new FrameService(context, this::executeEntry);
   }
@@ -89,7 +89,7 @@ public final class ReplicaService {
         AppendResponse response =
             executeAppend(session, replica, append, admission, /* isLive= */ true);
         if (response.result() == Result.FULL) {
-          relayLimit.recordWriterRefusal(replica);
+          relayLimit.recordWriterRefusal(replica, append.commit().end(), session.isLegacyRelease());
         }
         return response.result() == Result.OK ? null : response;
       }
@@ -108,17 +108,21 @@ public final class ReplicaService {
     table.raiseTombstoneGeneration(relay.tombstoneGeneration());
     QuorumLogId id = relay.append().id();
     Replica replica = table.findReplica(id);
+    boolean isHeapFull = replica == null && !id.isMetadataLog() && table.getLimit().refusesCopies();
     boolean isNeeded = !relay.isOptional() || (replica != null && replica.isObserved());
     appendTail(
         session,
         requestId,
         relay.append(),
         relay.nodeId(),
-        isFromWriter(relay.append()) && (!isNeeded || relayLimit.isExceeded(id, replica)),
-        () ->
-            relay.tombstoneGeneration() < table.getTombstoneGeneration()
-                ? Result.EXPIRED_GENERATION
-                : table.checkAdmission(relay.append().id(), relay.tombstoneGeneration()));
+        isFromWriter(relay.append()) && (!isNeeded || relayLimit.isExceeded(relay, replica)),
+        () -> {
+          Result admission =
+              relay.tombstoneGeneration() < table.getTombstoneGeneration()
+                  ? Result.EXPIRED_GENERATION
+                  : table.checkAdmission(id, relay.tombstoneGeneration());
+          return admission == Result.OK && isHeapFull ? Result.FULL : admission;
+        });
   }
 
   private void handleFetchTail(Session session, long requestId, FetchTail request) {

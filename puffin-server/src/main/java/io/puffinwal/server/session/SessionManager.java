@@ -343,8 +343,7 @@ public final class SessionManager {
         isAccepted = true;
         release = new Release(release.version(), hello.maxVersion());
         // A client of 0.3.0 binds its slots before it identifies itself.
-        if (release.maxFeatureLevel() < Release.RELEASE_031_FEATURE_LEVEL
-            && rights.isAllowed(MessageType.Right.WRITE_ANY, null)) {
+        if (isLegacyRelease() && rights.isAllowed(MessageType.Right.WRITE_ANY, null)) {
           legacyActivity = new LegacyActivity(cluster.getState().partitions().size());
         }
         trafficClass = hello.trafficClass();
@@ -413,6 +412,11 @@ public final class SessionManager {
       if (scope != null) {
         scope.close();
       }
+    }
+
+    @Override
+    public boolean isLegacyRelease() {
+      return release.maxFeatureLevel() < Release.RELEASE_031_FEATURE_LEVEL;
     }
 
     @Override

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.workload.RecordStream;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -163,6 +166,38 @@ class FullMajorityScenarioTest extends Scenario {
     getVoter(ZONE_A).start();
 
     assertThat(countWindowsStoredInZoneB(writer)).isZero();
+  }
+
+  @RepeatedTest(2)
+  void queryCompletesAfterRelaysOfRecordsThatAQuorumWithSpaceHasCommitted() {
+    startCluster(createLargeSettings(1));
+    SimulatedWriter writer = openWriter();
+    commitRecords(writer, 2);
+    getVoter(ZONE_B).setRetentionLimits(new RetentionLimits(Map.of("", 1L), 0));
+    runMillis(5000);
+    SimulatedClient reader = startClient();
+    disconnect(reader, ZONE_C);
+    for (int count = 0; count < 5; count++) {
+      Runnable allowFrames =
+          dropMessages(
+              matchSender(writer.getClient())
+                  .and(matchType(MessageType.APPEND))
+                  .and(matchReceiverZones(ZONE_C)));
+      writer.appendRecord(1 << 20);
+      runMillis(200);
+      waitForValue(reader.getRange(log));
+      allowFrames.run();
+      waitUntil(() -> writer.getPendingCount() == 0);
+    }
+    isolateZone(ZONE_C);
+    runMillis(20_000);
+    sendRecords(writer, 1);
+    runMillis(100);
+
+    boolean isDone = scheduler.runUntil(reader.getRange(log)::isDone, Duration.ofSeconds(9));
+    cluster.setRetentionLimits(RetentionLimits.NONE);
+
+    assertThat(isDone).isTrue();
   }
 
   @Test

@@ -3,9 +3,11 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.StorageFullException;
+import io.puffinwal.server.replica.ReplicaLimit;
 import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
@@ -114,6 +116,48 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
     assertZoneBKeepsItsLimitDuringTakeovers();
   }
 
+  @RepeatedTest(2)
+  void queryCompletesBesideANodeAtItsLimitDuringAZoneOutage() {
+    startClusterWithLargerHeapInZoneA();
+    startClient().tailRecords(log, 0);
+    takeOverWithoutTruncation();
+    Runnable reconnectZone = isolateZone(ZONE_C);
+    // The barrier after the zone's removal copies the tails that precede it.
+    runMillis(20_000);
+    sendRecords(waitForValue(client.openWriter(log, 0)), 1);
+    runMillis(100);
+
+    boolean isDone = scheduler.runUntil(startClient().getRange(log)::isDone, Duration.ofSeconds(9));
+    reconnectZone.run();
+    takeOverAndTruncate();
+
+    assertThat(isDone).isTrue();
+  }
+
+  @RepeatedTest(2)
+  void relaysCreateNoReplicaBeyondTheBoundOfCopiesDuringAZoneOutage() {
+    int maxCopyCount = 3 * SMALL_HEAP_REPLICA_COUNT / 2;
+    startClusterWithLargerHeapInZoneA(
+        SessionLimits.EMBEDDED.withMaxReplicaBytes(
+            (long) maxCopyCount * ReplicaLimit.HEAP_BYTES_PER_REPLICA));
+    expectsProgress = false;
+    startClient().tailRecords(log, 0);
+    isolateZone(ZONE_C);
+
+    for (int count = 0; count < 2 * SMALL_HEAP_REPLICA_COUNT; count++) {
+      Operation<SimulatedWriter> open = client.openWriter(log, 0);
+      waitUntil(open::isDone);
+      if (!open.isSuccessful()) {
+        break;
+      }
+      sendRecords(open.getValue(), 1);
+      runMillis(2100);
+    }
+
+    assertThat(getVoter(ZONE_B).getGauges().replicaCount())
+        .isBetween(SMALL_HEAP_REPLICA_COUNT, maxCopyCount);
+  }
+
   @Test
   @ExtendWith(FirstSeedResolver.class)
   @ExpectedToFail(
@@ -133,8 +177,13 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
   }
 
   private void startClusterWithLargerHeapInZoneA() {
+    startClusterWithLargerHeapInZoneA(SessionLimits.EMBEDDED);
+  }
+
+  private void startClusterWithLargerHeapInZoneA(SessionLimits limits) {
     startCluster(
         createLargeSettings(1)
+            .withSessionLimits(limits)
             .withMaxReplicaCount(SMALL_HEAP_REPLICA_COUNT)
             .withTombstoneGenerationInterval(Duration.ofSeconds(1)));
     getVoter(ZONE_A).setMaxReplicaCount(MAX_REPLICA_COUNT);
