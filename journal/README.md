@@ -235,7 +235,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [recovery-at-greatest-epoch](recovery-at-greatest-epoch.md) | 2027-01-09 | A recovery starts above the segment's epoch | Holds |
 | [unbounded-recoveries](unbounded-recoveries.md) | 2027-01-09 | Recoveries share the permits of opens | Holds |
 | [recovery-at-replica-limit](recovery-at-replica-limit.md) | 2027-01-09 | Recovered segments use the spare heap, and an entry commits a refused truncation | Holds; open beyond that heap |
-| [recovered-segments-exhaust-the-heap](recovered-segments-exhaust-the-heap.md) | 2027-01-09 | Recovered segments use at most 3/2 of the limit on small heaps too | Holds; opens and appends can still wait |
+| [recovered-segments-exhaust-the-heap](recovered-segments-exhaust-the-heap.md) | 2027-01-09 | Recovered segments use at most 3/2 of the limit on small heaps too | Holds; opens can still wait |
+| [refusals-overload-a-full-node](refusals-overload-a-full-node.md) | 2027-01-09 | A node logs a refusal once per generation, and keeps no frame that it has refused as full | Holds |
 | [minority-promises](minority-promises.md) | 2027-01-09 | A minority's promise fences a writer only if the other voters do not answer | Holds |
 | [faulty-writers](faulty-writers.md) | 2027-01-09 | Nodes refuse invalid entries. Attempts to confine two histories and announced records failed | Holds |
 | [flag-during-rebuild](flag-during-rebuild.md) | 2027-01-09 | A rebuild repeats its write if the store has only been flagged | Holds |
@@ -268,7 +269,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [relays-beyond-capacity](relays-beyond-capacity.md) | 2027-01-09 | A full node stores a relayed tail only for a reader, and does not let its writer continue | Superseded in part |
 | [relayed-records-never-acknowledged](relayed-records-never-acknowledged.md) | 2027-01-09 | Full nodes acknowledge relayed records, and the relay's sender refuses the next ones | Holds |
 | [reader-relays-exceed-capacity](reader-relays-exceed-capacity.md) | 2027-01-09 | A writer waits until a quorum has space, and a full node bounds the relays for a writer that does not | Holds |
-| [reader-relays-exceed-replica-limit](reader-relays-exceed-replica-limit.md) | 2027-01-09 | A relay for a reader adds segments only up to 1/16 above a node's thresholds | Holds |
+| [reader-relays-exceed-replica-limit](reader-relays-exceed-replica-limit.md) | 2027-01-09 | A relay for a reader adds segments only up to 1/16 above a node's thresholds | Holds, except in a zone outage |
+| [query-waits-at-relay-limit](query-waits-at-relay-limit.md) | 2027-01-09 | A relay passes the replica limit in a zone outage, and the bound on bytes once a current writer is blocked | Holds; open if only the reader is partitioned |
 | [uncommitted-records-in-limit](uncommitted-records-in-limit.md) | 2027-01-09 | Another zone's uncommitted records do not count toward a log's limit | Holds |
 | [returning-disk](returning-disk.md) | 2027-01-09 | A node asks the voters before it removes replicas | Holds |
 | [torn-zookeeper-transaction](torn-zookeeper-transaction.md) | 2027-01-09 | A ZooKeeper server drops a torn transaction at its start | Holds |

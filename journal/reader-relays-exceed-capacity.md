@@ -34,7 +34,7 @@ That argument covers the tail that exists when the reader asks, and no later win
 until a quorum answers an empty append without `isFull` (`SpaceQuery`). Truncations and moves continue. This holds across partitions, late responses and restarts of the relay's sender.
 
 **The receiver has its own bound** (`RelayLimit`), for writers of 0.3.0. Once relays have stored 4 MiB of a segment while the node was full, it treats further relays as live appends.
-No single window exceeds that size, so a waiting writer is not affected. The bound is lifted while the segment retains less than 4 MiB, and when the writer has sent nothing for 5 s: another quorum may have acknowledged its last tail.
+No single window exceeds that size, but queries can add up several ([query-waits-at-relay-limit](query-waits-at-relay-limit.md)). The bound is lifted while the segment retains less than 4 MiB, and when the writer has sent nothing for 5 s: another quorum may have acknowledged its last tail.
 
 Both only withhold or refuse records, so no answer can change. Takeovers copy tails as before.
 

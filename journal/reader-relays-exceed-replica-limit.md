@@ -25,6 +25,8 @@ until that zone returns, the usage falls or the log is taken over. Before the fi
 
 No rule at the receiver avoids both, because each takeover brings another such record. Node A would have to refuse it, but learns of its peers' limits only from a relay's response, for one segment.
 
+[query-waits-at-relay-limit](query-waits-at-relay-limit.md) ends the wait for a zone that the nodes cannot reach either.
+
 ## Tests
 
 `ReplicaLimitScenarioTest.nodeWithASmallerHeapKeepsItsLimitWithATail` fails without the fix. `queryCompletesBesideANodeAtItsLimitWhileAZoneIsUnreachable` is expected to fail.

@@ -10,7 +10,7 @@ In one run of three, two exited with `OutOfMemoryError`. In the others, opens or
 **Fix.** They use at most 3/2 of the limit on every heap. Nodes then stayed near 100,000 replicas, and none exited.
 
 **What remains.** The tester's script failed in one of two runs. In that one, under heavy load and with heap histograms taken, the new owner's appends were pending 4 minutes after its truncations, and the replica count had not fallen. In the other, all had committed after 3 minutes.
-The cause was not found. At the same proportions in the simulator, tombstones expire and the appends commit (`newOwnerContinuesAfterItsTruncationOnASmallHeap`), so no test shows that wait.
+[refusals-overload-a-full-node](refusals-overload-a-full-node.md) has the probable causes. At the same proportions in the simulator, tombstones expire and the appends commit (`newOwnerContinuesAfterItsTruncationOnASmallHeap`), so no test shows that wait.
 The simulator does show opens that time out, because the recoveries' empty segments fill the takeover reserve.
 
 **Cost.** Below 384 MiB, appends and opens wait after fewer losses. In the simulated case 15 of 42 opens succeed at first, instead of 31. Nothing per append.
