@@ -14,3 +14,7 @@ has four reserve slots of one page. A subscriber requests its next page after it
 **Cost.** While the budget is exhausted, a stream may read a page twice.
 
 **Test.** `ReadAheadScenarioTest.pagesInTheQueueOfACallbackExecutorCountAsReadAhead`.
+
+**What remains.** The pages in reserve slots, and one behind each running callback, are not charged, so `queuedPagesStayWithinTheReadAheadLimit` is expected to fail. No fix was run.
+Subtracting the slots from the budget is no general fix: four records of 2 MiB per I/O thread take a whole budget of 16 MiB with two threads, and the application decides how many callbacks run.
+A strict limit needs the eviction of pages that wait behind a blocked callback.
