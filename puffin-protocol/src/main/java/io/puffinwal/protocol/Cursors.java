@@ -10,14 +10,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * R26: the cursors of one log, by consumer id. Each only grows, so replicas merge them in any
  * order. Immutable.
+ *
+ * <p>From feature level 5 on, a cursor can have a tag: a residue of the epoch of its last record.
+ * Its value is then {@code ~(sequence << 16 | tag)}. The encoding complements both the id and that
+ * value, so version 0.3.0 would find no cursor instead of too great a one.
  */
 public final class Cursors {
   public static final Cursors NONE = new Cursors(new long[0]);
 
+  /** One cursor. {@code tag} is 0 if it has none. */
+  public record Cursor(long sequence, long tag) {
+    public static final Cursor NONE = new Cursor(0, 0);
+
+    /** Returns true if its last record is known not to be of {@code epoch}, where 0 is unknown. */
+    public boolean contradictsEpoch(long epoch) {
+      return tag != 0 && epoch != 0 && tag != computeTag(epoch);
+    }
+  }
+
   /** The id of no consumer. Its entry holds {@link #getRemovalVersion}. */
   private static final long REMOVAL_ID = 0;
 
-  /** Pairs of a consumer id and a sequence, in the order of the ids. */
+  private static final int TAG_BITS = 16;
+  private static final long MAX_TAG = (1 << TAG_BITS) - 1;
+  private static final long MAX_TAGGED_SEQUENCE = Long.MAX_VALUE >>> TAG_BITS;
+
+  /** Pairs of a consumer id and a value, in the order of the ids. */
   private final long[] pairs;
 
   private Cursors(long[] pairs) {
@@ -26,6 +44,27 @@ public final class Cursors {
 
   public static Cursors of(long consumerId, long sequence) {
     return new Cursors(new long[] {consumerId, sequence});
+  }
+
+  /** {@code epoch} is that of the record before {@code sequence}, or 0 if it is unknown. */
+  public static Cursors of(long consumerId, long sequence, long epoch) {
+    return epoch == 0 || sequence > MAX_TAGGED_SEQUENCE
+        ? of(consumerId, sequence)
+        : new Cursors(new long[] {consumerId, ~(sequence << TAG_BITS | computeTag(epoch))});
+  }
+
+  private static long computeTag(long epoch) {
+    return 1 + epoch % MAX_TAG;
+  }
+
+  private static long extractSequence(long value) {
+    return value < 0 ? ~value >>> TAG_BITS : value;
+  }
+
+  /** A total order: by sequence, and then by tag, with an untagged value first. */
+  private static long selectGreater(long value, long other) {
+    int order = Long.compare(extractSequence(value), extractSequence(other));
+    return order == 0 ? Math.min(value, other) : order > 0 ? value : other;
   }
 
   public boolean isEmpty() {
@@ -39,14 +78,24 @@ public final class Cursors {
 
   /** Returns the greatest cursor of {@code consumerIds}, or 0. */
   public long getSequence(List<Long> consumerIds) {
-    long sequence = 0;
-    for (long consumerId : consumerIds) {
-      sequence = Math.max(sequence, getSequence(consumerId));
-    }
-    return sequence;
+    return extractSequence(getValue(consumerIds));
   }
 
-  private long getSequence(long consumerId) {
+  /** The same, with its tag. */
+  public Cursor getCursor(List<Long> consumerIds) {
+    long value = getValue(consumerIds);
+    return new Cursor(extractSequence(value), value < 0 ? ~value & MAX_TAG : 0);
+  }
+
+  private long getValue(List<Long> consumerIds) {
+    long value = 0;
+    for (long consumerId : consumerIds) {
+      value = selectGreater(value, getValue(consumerId));
+    }
+    return value;
+  }
+
+  private long getValue(long consumerId) {
     for (int low = 0, high = pairs.length / 2; low < high; ) {
       int middle = (low + high) >>> 1;
       if (pairs[2 * middle] == consumerId) {
@@ -64,7 +113,7 @@ public final class Cursors {
   public List<Long> listIdsAbove(long sequence) {
     List<Long> consumerIds = new ArrayList<>();
     for (int index = 0; index < pairs.length; index += 2) {
-      if (pairs[index] != REMOVAL_ID && pairs[index + 1] > sequence) {
+      if (pairs[index] != REMOVAL_ID && extractSequence(pairs[index + 1]) > sequence) {
         consumerIds.add(pairs[index]);
       }
     }
@@ -87,7 +136,7 @@ public final class Cursors {
         left += 2;
       }
       if (right < other.pairs.length && other.pairs[right] == merged[length]) {
-        merged[length + 1] = Math.max(merged[length + 1], other.pairs[right + 1]);
+        merged[length + 1] = selectGreater(merged[length + 1], other.pairs[right + 1]);
         right += 2;
       }
     }
@@ -99,7 +148,7 @@ public final class Cursors {
    * earlier state, a consumer without a cursor may have had one.
    */
   public long getRemovalVersion() {
-    return getSequence(REMOVAL_ID);
+    return extractSequence(getValue(REMOVAL_ID));
   }
 
   /** Removes the cursors of the consumers that are dropped in the state of {@code stateVersion}. */
@@ -128,14 +177,21 @@ public final class Cursors {
 
   static Cursors decode(ByteBuf in) {
     long[] pairs = new long[2 * Wire.readLength(in)];
-    Arrays.setAll(pairs, index -> index % 2 == 0 ? in.readLong() : Wire.readVarLong(in));
+    for (int index = 0; index < pairs.length; index += 2) {
+      long key = in.readLong();
+      long value = Wire.readVarLong(in);
+      pairs[index] = key < 0 ? ~key : key;
+      pairs[index + 1] = key < 0 ? ~value : value;
+    }
     return new Cursors(pairs);
   }
 
   void encode(ByteBuf out) {
     Wire.writeVarLong(out, pairs.length / 2);
     for (int index = 0; index < pairs.length; index += 2) {
-      Wire.writeVarLong(out.writeLong(pairs[index]), pairs[index + 1]);
+      long value = pairs[index + 1];
+      out.writeLong(value < 0 ? ~pairs[index] : pairs[index]);
+      Wire.writeVarLong(out, value < 0 ? ~value : value);
     }
   }
 

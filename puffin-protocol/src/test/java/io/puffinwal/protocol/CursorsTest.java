@@ -35,6 +35,44 @@ class CursorsTest {
   }
 
   @Test
+  void taggedAndUntaggedCursorsMergeInAnyOrder() {
+    List<Cursors> ascending =
+        List.of(
+            Cursors.of(1, 4, 9),
+            Cursors.of(1, 5),
+            Cursors.of(1, 5, 2),
+            Cursors.of(1, 5, 3),
+            Cursors.of(1, 6, 1),
+            Cursors.of(1, (1L << 47) - 1, Long.MAX_VALUE),
+            Cursors.of(1, 1L << 47, 1));
+    for (int index = 0; index < ascending.size(); index++) {
+      Cursors greater = ascending.get(index);
+      for (Cursors lesser : ascending.subList(0, index)) {
+        assertThat(lesser.mergeWith(greater)).isEqualTo(greater);
+        assertThat(greater.mergeWith(lesser)).isEqualTo(greater);
+      }
+      byte[] encoded = Wire.encode(greater::encode);
+      assertThat(Wire.decode(Unpooled.wrappedBuffer(encoded), Cursors::decode)).isEqualTo(greater);
+    }
+    assertThat(ascending)
+        .map(cursors -> cursors.getSequence(List.of(1L)))
+        .containsExactly(4L, 5L, 5L, 5L, 6L, (1L << 47) - 1, 1L << 47);
+  }
+
+  @Test
+  void onlyATagContradictsAKnownEpoch() {
+    Cursors cursors = Cursors.of(1, 10).mergeWith(Cursors.of(2, 20, 7));
+
+    assertThat(cursors.getCursor(List.of(1L)).contradictsEpoch(8)).isFalse();
+    Cursors.Cursor tagged = cursors.getCursor(List.of(1L, 2L));
+    assertThat(tagged.contradictsEpoch(8)).isTrue();
+    assertThat(tagged.contradictsEpoch(7)).isFalse();
+    assertThat(tagged.contradictsEpoch(0)).isFalse();
+    assertThat(cursors.listIdsAbove(19)).containsExactly(2L);
+    assertThat(cursors.listIdsAbove(20)).isEmpty();
+  }
+
+  @Test
   void removesOnlyTheCursorsOfDroppedConsumers() {
     Cursors cursors = Cursors.of(1, 10).mergeWith(Cursors.of(2, 20));
 

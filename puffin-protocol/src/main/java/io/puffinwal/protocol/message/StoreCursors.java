@@ -13,6 +13,14 @@ public record StoreCursors(
   /** Bounds the time for which one request occupies a node's event loop. */
   public static final int MAX_CURSOR_COUNT = 256;
 
-  /** The first sequence of {@code log} that the consumer has not committed. */
-  public record Cursor(@Field(1) LogName log, @Field(2) long sequence) {}
+  /**
+   * The first sequence of {@code log} that the consumer has not committed.
+   *
+   * @param epoch that of the preceding record, or 0 if it is unknown
+   */
+  public record Cursor(@Field(1) LogName log, @Field(2) long sequence, @Field(3) long epoch) {
+    public Cursor(LogName log, long sequence) {
+      this(log, sequence, 0);
+    }
+  }
 }

@@ -75,6 +75,20 @@ public record MetadataEntry(
   }
 
   /**
+   * Returns the epoch that holds or would hold {@code sequence}, or 0 if its range is forgotten or
+   * its archive is not loaded.
+   */
+  public long findEpoch(long sequence) {
+    return sequence >= epochStartSequence
+        ? epoch
+        : history.ranges().stream()
+            .filter(range -> range.contains(sequence))
+            .mapToLong(EpochHistory.Range::epoch)
+            .findFirst()
+            .orElse(0);
+  }
+
+  /**
    * R13, for a committed entry: returns the sequences that {@code queriedEpoch} committed, which
    * may be none, or null if that is not final yet.
    */

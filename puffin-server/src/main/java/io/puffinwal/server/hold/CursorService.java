@@ -5,6 +5,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetReleaseLimits;
 import io.puffinwal.protocol.message.Message;
@@ -210,7 +211,7 @@ public final class CursorService {
         table.loadState(
             id,
             () -> {
-              storeCursor(id, cursor.sequence());
+              storeCursor(id, cursor);
               finishStep();
             });
       }
@@ -218,7 +219,7 @@ public final class CursorService {
     }
 
     /** A client's cursor creates no replica. A migrated one must not wait for its log's repair. */
-    private void storeCursor(QuorumLogId id, long sequence) {
+    private void storeCursor(QuorumLogId id, StoreCursors.Cursor cursor) {
       if (!partition.isServing()
           || partition.getMemberId() != memberId
           || !table.isStateLoaded(id)
@@ -226,10 +227,14 @@ public final class CursorService {
         result = Result.NOT_STORED;
         return;
       }
+      boolean storesEpoch =
+          context.cluster().getState().featureLevel() >= Release.RELEASE_031_FEATURE_LEVEL;
       Cursors previous = table.getState(id).cursors();
       Cursors cursors =
           previous
-              .mergeWith(Cursors.of(request.consumerId(), sequence))
+              .mergeWith(
+                  Cursors.of(
+                      request.consumerId(), cursor.sequence(), storesEpoch ? cursor.epoch() : 0))
               .removeIf(droppedIds::contains, context.cluster().getState().version());
       String limitRefusal =
           cursors.getSizeBytes() > previous.getSizeBytes()

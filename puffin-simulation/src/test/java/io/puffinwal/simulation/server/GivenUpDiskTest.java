@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.LogName;
@@ -15,6 +16,7 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
@@ -45,6 +47,9 @@ class GivenUpDiskTest extends RebuildFixture {
 
   /** The consumer's id before the loss. */
   private long consumerId;
+
+  private long lostEpoch;
+  private int featureLevel = Release.CURRENT.maxFeatureLevel();
 
   @Test
   void keepsAnUnlistedSegmentUntilTheKeptCopyIsRemoved() {
@@ -165,7 +170,7 @@ class GivenUpDiskTest extends RebuildFixture {
 
   @Test
   @ExpectedToFail(
-      value = "A stored cursor has no epoch, and the open has not seen it",
+      value = "The commit has no epoch, as one of 0.3.0, and the open has not seen it",
       withExceptions = AssertionError.class)
   void commitAfterTheNextOpenSkipsNoReplacement() {
     LogConsumer consumer = loseDeliveredRecord(/* isCommitted= */ false);
@@ -173,20 +178,20 @@ class GivenUpDiskTest extends RebuildFixture {
     String name = findLog(0);
     assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
 
-    storeCursor(name, 2, IntStream.range(0, 3));
+    storeCursor(name, 2, /* epoch= */ 0, IntStream.range(0, 3));
 
     assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
   }
 
   @Test
   @ExpectedToFail(
-      value = "A stored cursor has no epoch, and the open has not seen it",
+      value = "The commit has no epoch, as one of 0.3.0, and the open has not seen it",
       withExceptions = AssertionError.class)
   void cursorOfAVoterThatMissedTheNextOpenSkipsNoReplacement() {
     loseDeliveredRecord(/* isCommitted= */ false).close();
     String name = findLog(0);
     String nodeId = getVoterId(0);
-    storeCursor(name, 2, IntStream.of(0));
+    storeCursor(name, 2, /* epoch= */ 0, IntStream.of(0));
     cluster.killNode(nodeId);
     assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
 
@@ -197,15 +202,78 @@ class GivenUpDiskTest extends RebuildFixture {
 
   @Test
   @ExpectedToFail(
-      value = "A stored cursor has no epoch, and a writer of 0.3.0 requests no reset",
+      value = "A cursor has no tag below level 5, and a writer of 0.3.0 requests no reset",
       withExceptions = AssertionError.class)
   void consumerReceivesTheReplacementOfAWriterThatResetsNothing() {
+    featureLevel = Release.TIMESTAMP_FEATURE_LEVEL;
     loseDeliveredRecord(/* isCommitted= */ true).close();
     String name = findLog(0);
     LogWriter writer = waitForResult(createClientWithoutResets().openWriter(name));
     waitForResult(writer.appendRecord("replacement".getBytes(UTF_8)));
 
     assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
+  }
+
+  /** With a later open, the replacement is in a range of the entry's history. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void taggedCursorOfALostRecordStopsTheNextInstance(boolean opensAgain) {
+    loseDeliveredRecord(/* isCommitted= */ true).close();
+    String name = findLog(0);
+    LogWriter writer = waitForResult(createClientWithoutResets().openWriter(name));
+    waitForResult(writer.appendRecord("replacement".getBytes(UTF_8)));
+    if (opensAgain) {
+      openAndAppend(name, "next");
+    }
+
+    assertThatThrownBy(() -> pollPages(openConsumer(name)))
+        .hasMessageContaining("lost a committed record");
+
+    waitForResult(createClient().dropConsumer("warehouse"));
+    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
+  }
+
+  @Test
+  void taggedCommitAfterTheNextOpenStopsTheNextInstance() {
+    loseDeliveredRecord(/* isCommitted= */ false).close();
+    String name = findLog(0);
+    assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
+
+    storeCursor(name, 2, lostEpoch, IntStream.range(0, 3));
+
+    assertThatThrownBy(() -> pollPages(openConsumer(name)))
+        .hasMessageContaining("lost a committed record");
+  }
+
+  @Test
+  void taggedCursorOfAVoterThatMissedTheNextOpenStopsTheNextInstance() {
+    loseDeliveredRecord(/* isCommitted= */ false).close();
+    String name = findLog(0);
+    String nodeId = getVoterId(0);
+    storeCursor(name, 2, lostEpoch, IntStream.of(0));
+    cluster.killNode(nodeId);
+    assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
+
+    startNodes(List.of(nodeId));
+
+    assertThatThrownBy(() -> pollPages(openConsumer(name)))
+        .hasMessageContaining("lost a committed record");
+  }
+
+  @Test
+  void wrongEpochInACommittedPageStopsNoInstance() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    LogConsumer consumer = openConsumer(name);
+    openAndAppend(name, "second");
+    assertThat(listPayloads(pollPages(consumer))).hasSize(2);
+
+    for (long sequence = 0; sequence < 2; sequence++) {
+      var page = new LogPage(name, List.of(new LogRecord(sequence, 99, new byte[0])));
+      waitForResult(consumer.commitPages(List.of(page)));
+
+      assertThat(listPayloads(pollPages(openConsumer(name)))).hasSize(sequence == 0 ? 1 : 0);
+    }
   }
 
   @Test
@@ -355,10 +423,10 @@ class GivenUpDiskTest extends RebuildFixture {
   }
 
   /** Delivers the delayed commit of a stopped instance to the voters in {@code zoneIndexes}. */
-  private void storeCursor(String name, long sequence, IntStream zoneIndexes) {
+  private void storeCursor(String name, long sequence, long epoch, IntStream zoneIndexes) {
     var request =
         new StoreCursors(
-            0, consumerId, List.of(new StoreCursors.Cursor(LogName.of(name), sequence)));
+            0, consumerId, List.of(new StoreCursors.Cursor(LogName.of(name), sequence, epoch)));
     zoneIndexes.forEach(
         zoneIndex -> {
           var client = new RawClient(cluster.getNode(getVoterId(zoneIndex)), "");
@@ -374,8 +442,12 @@ class GivenUpDiskTest extends RebuildFixture {
   /** Returns an instance that has received the record at sequence 1, which is lost. */
   private LogConsumer loseDeliveredRecord(boolean isCommitted) {
     startCluster(1, 2);
+    if (featureLevel != cluster.getState().featureLevel()) {
+      cluster.changeState(state -> state.withFeatureLevel(featureLevel));
+    }
     String name = findLog(0);
     LogWriter writer = openInPartition(createClient(), 1, name);
+    lostEpoch = writer.getEpoch();
     LogConsumer consumer = openConsumer(name);
     loseWrites(
         1,

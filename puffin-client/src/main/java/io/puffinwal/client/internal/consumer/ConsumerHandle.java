@@ -221,7 +221,9 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
         countdown.addStep();
         validateSequence(log, sequence, countdown::finishStep, onInvalid);
       }
-      advances.add(new CursorWriter.Advance(cursor, sequence));
+      advances.add(
+          new CursorWriter.Advance(
+              cursor, sequence, follower.findDeliveredEpoch(page.logName(), sequence - 1)));
     }
     countdown.finishStep();
   }

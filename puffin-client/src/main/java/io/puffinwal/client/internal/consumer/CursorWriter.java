@@ -34,6 +34,9 @@ final class CursorWriter {
     private final LogName log;
     private long sequence;
 
+    /** That of the record before {@link #sequence}, or 0 if it is unknown. */
+    private long epoch;
+
     /** The batch that has yet to send it. */
     private @Nullable Batch batch;
 
@@ -53,7 +56,7 @@ final class CursorWriter {
   private record BatchKey(int partition, boolean isStored) {}
 
   /** A request to raise {@code cursor}. */
-  record Advance(LogCursor cursor, long sequence) {}
+  record Advance(LogCursor cursor, long sequence, long epoch) {}
 
   private static final class Batch {
     final ArrayDeque<LogCursor> cursors = new ArrayDeque<>();
@@ -86,7 +89,7 @@ final class CursorWriter {
 
   /** Raises a cursor with a later flush. */
   void queueCursor(LogCursor cursor, long sequence) {
-    addCursor(cursor, sequence);
+    addCursor(cursor, sequence, 0);
     flushBatches();
   }
 
@@ -101,7 +104,7 @@ final class CursorWriter {
             ? openGroup
             : openFirstCursorGroup;
     for (Advance advance : advances) {
-      Batch batch = addCursor(advance.cursor, advance.sequence);
+      Batch batch = addCursor(advance.cursor, advance.sequence, advance.epoch);
       if (group.pendingBatches.add(batch)) {
         batch.groups.add(group);
       }
@@ -120,8 +123,11 @@ final class CursorWriter {
     }
   }
 
-  private Batch addCursor(LogCursor cursor, long sequence) {
-    cursor.sequence = Math.max(cursor.sequence, sequence);
+  private Batch addCursor(LogCursor cursor, long sequence, long epoch) {
+    if (sequence > cursor.sequence) {
+      cursor.sequence = sequence;
+      cursor.epoch = epoch;
+    }
     if (cursor.batch == null) {
       int partition = cluster.getState().getMetadataLogId(cursor.log).partition();
       cursor.batch =
@@ -165,7 +171,7 @@ final class CursorWriter {
       LogCursor cursor = batch.cursors.remove();
       cursor.batch = null;
       sentCursors.add(cursor);
-      cursors.add(new StoreCursors.Cursor(cursor.log, cursor.sequence));
+      cursors.add(new StoreCursors.Cursor(cursor.log, cursor.sequence, cursor.epoch));
     }
     if (cursors.isEmpty()) {
       busyKeys.remove(key);

@@ -7,6 +7,8 @@ import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.reader.RetainedSubscriber;
+import io.puffinwal.protocol.Cursors;
+import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** One tail of a consumer, which adds its pages to the buffer from the stream's event loop. */
 final class LogTail implements RetainedSubscriber {
   private final String logName;
+  private final Cursors.Cursor storedCursor;
   private final PendingPages buffer;
   private final Consumer<Throwable> onEnd;
   private volatile Flow.@Nullable Subscription subscription;
@@ -30,6 +33,9 @@ final class LogTail implements RetainedSubscriber {
 
   private long lastSequence = -1;
 
+  /** The delivered sequences of {@link #lastEpoch}, for the consumer's event loop. */
+  private volatile EpochHistory.Range deliveredRange = new EpochHistory.Range(0, 0, 0);
+
   /** The opener of {@link #lastEpoch}, or 0 if it is unknown. */
   private long lastOwnerId;
 
@@ -40,6 +46,7 @@ final class LogTail implements RetainedSubscriber {
   LogTail(
       String logName,
       long startSequence,
+      Cursors.Cursor storedCursor,
       @Nullable LogTail previous,
       PendingPages buffer,
       Consumer<Throwable> onEnd) {
@@ -47,7 +54,9 @@ final class LogTail implements RetainedSubscriber {
       lastEpoch = previous.lastEpoch;
       lastSequence = previous.lastSequence;
       lastOwnerId = previous.lastOwnerId;
+      deliveredRange = previous.deliveredRange;
     }
+    this.storedCursor = storedCursor;
     this.logName = logName;
     this.buffer = buffer;
     this.onEnd = onEnd;
@@ -56,6 +65,12 @@ final class LogTail implements RetainedSubscriber {
 
   long getNextSequence() {
     return nextSequence;
+  }
+
+  /** Returns 0 unless {@code sequence} was delivered in the latest delivered epoch. */
+  long findDeliveredEpoch(long sequence) {
+    EpochHistory.Range range = deliveredRange;
+    return range.contains(sequence) ? range.epoch() : 0;
   }
 
   void cancel() {
@@ -91,6 +106,12 @@ final class LogTail implements RetainedSubscriber {
    */
   @Override
   public @Nullable PuffinException findLossFailure(MetadataEntry entry) {
+    long committedSequence = storedCursor.sequence() - 1;
+    if (storedCursor.contradictsEpoch(entry.findEpoch(committedSequence))) {
+      return new ClosedException(
+          "Consumer stopped, because its log has lost a committed record and assigns its sequence again: logName=%s sequence=%d. Drop the consumer and open it again, to receive all stored records."
+              .formatted(logName, committedSequence));
+    }
     boolean isEntryLost = latestEntry.epoch() == 0 && entry.epoch() < lastEpoch;
     latestEntry = entry.epoch() >= latestEntry.epoch() ? entry : latestEntry;
     long ownerId = findOwnerId(entry, lastEpoch);
@@ -122,6 +143,9 @@ final class LogTail implements RetainedSubscriber {
     LogPage page = new LogPage(logName, records);
     long epoch = records.get(records.size() - 1).epoch();
     lastOwnerId = epoch == lastEpoch ? lastOwnerId : findOwnerId(latestEntry, epoch);
+    LogRecord first = records.get(records.get(0).epoch() == epoch ? 0 : records.size() - 1);
+    long startSequence = epoch == lastEpoch ? deliveredRange.startSequence() : first.sequence();
+    deliveredRange = new EpochHistory.Range(epoch, startSequence, page.getEndSequence());
     lastEpoch = epoch;
     lastSequence = page.getEndSequence() - 1;
     nextSequence = page.getEndSequence();

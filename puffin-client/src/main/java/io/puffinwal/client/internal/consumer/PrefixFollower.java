@@ -10,6 +10,7 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.reader.LogQuery;
+import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
@@ -73,6 +74,16 @@ final class PrefixFollower implements PartitionWatch.Listener {
     return followed != null && sequence <= followed.getNextSequence() ? followed.cursor : null;
   }
 
+  /**
+   * Returns the epoch of a record that this instance has delivered, or 0 if it is unknown. A
+   * committed page's own epoch is no evidence, because an application can construct it.
+   */
+  long findDeliveredEpoch(String logName, long sequence) {
+    FollowedLog followed = logs.get(logName);
+    LogTail tail = followed == null ? null : followed.tail;
+    return tail == null ? 0 : tail.findDeliveredEpoch(sequence);
+  }
+
   @Override
   public void handleListedLog(LogName log, ReplicaState metadataLog) {
     if (logs.containsKey(log.toString())) {
@@ -110,6 +121,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
     private final CursorWriter.LogCursor cursor;
     private final Backoff backoff = new Backoff(Duration.ofMillis(1), Duration.ofSeconds(1));
     private @Nullable LogTail tail;
+    private Cursors.Cursor storedCursor = Cursors.Cursor.NONE;
     private long startSequence;
     private boolean hasFailed;
 
@@ -164,6 +176,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
         cursorWriter.queueCursor(cursor, cursorSequence);
       }
       startSequence = Math.max(getNextSequence(), cursorSequence);
+      storedCursor = metadataLog.cursors().getCursor(consumer.ids());
       long removalVersion = metadataLog.cursors().getRemovalVersion();
       if (metadataLog.commit().end() == 0 && entry.retainedSequence() > startSequence) {
         // An import's first sequence is not final until an entry has committed.
@@ -210,6 +223,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
           new LogTail(
               logName,
               sequence,
+              storedCursor,
               tail,
               buffer,
               cause -> dispatcher.tryExecute(() -> handleTailEnd(cause)));
