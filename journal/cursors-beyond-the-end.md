@@ -38,7 +38,7 @@ An epoch that is granted twice has [its own entry](consumer-in-repeated-epoch.md
 **Attempt.** A prototype reset all consumers at every `trust-disks` that changes a partition. All three tests passed, and `trueStatementKeepsTheCursors` failed. It would break CONSUMER for operators who keep the premise, so it was discarded.
 
 **No later check can work with these cursors.** Once the replacement is appended, the stored state equals that of a history in which nothing was lost and the consumer committed the replacement. There the cursor must hold.
-An epoch in the request would not suffice, because one lagging voter accepts it and repair spreads the maximum. An epoch in each stored cursor would, but needs a new replica format, and consumers and nodes of 0.3.0 have none. It was not built.
+An epoch in the request would not suffice, because one lagging voter accepts it and repair spreads the maximum. An epoch in each stored cursor would, but needs a new replica format, and consumers and nodes of 0.3.0 have none. [Tags](cursor-epoch-tags.md) later added it from feature level 5 on.
 
 ## Tests
 

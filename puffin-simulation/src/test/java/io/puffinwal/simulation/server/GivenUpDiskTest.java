@@ -261,6 +261,21 @@ class GivenUpDiskTest extends RebuildFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The replacement has the epoch of the lost record, and so its tag",
+      withExceptions = AssertionError.class)
+  void taggedCommitInARepeatedEpochStopsTheNextInstance() {
+    repeatLostEpochs(1).close();
+    String name = findLog(0);
+    long epoch = runClient(client -> client.openReader(name).getRange()).epoch();
+
+    storeCursor(name, 2, epoch, IntStream.range(0, 2));
+
+    assertThatThrownBy(() -> pollPages(openConsumer(name)))
+        .hasMessageContaining("lost a committed record");
+  }
+
+  @Test
   void wrongEpochInACommittedPageStopsNoInstance() {
     startCluster(1, 1);
     String name = findLog(0);
