@@ -96,7 +96,10 @@ final class AuditWriter {
   }
 
   private void writeLines(String lines) throws InterruptedException {
+    boolean isLastAttempt;
     do {
+      // A stop repeats a failed write once, which suffices if the file was only replaced.
+      isLastAttempt = isFailing && isStopping;
       try {
         file.appendLines(lines);
         isFailing = false;
@@ -107,6 +110,6 @@ final class AuditWriter {
         isFailing = true;
         Thread.sleep(isStopping ? Duration.ZERO : RETRY_DELAY);
       }
-    } while (isFailing && !isStopping);
+    } while (isFailing && !isLastAttempt);
   }
 }

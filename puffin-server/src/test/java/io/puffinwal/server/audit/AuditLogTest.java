@@ -136,7 +136,49 @@ class AuditLogTest {
       Files.move(getChangesFile(), directory.resolve("shipped"));
     }
 
-    assertThat(readEvents()).containsExactly("node_stop");
+    // A move during the write of node_start makes the writer repeat that line.
+    assertThat(readEvents()).isIn(List.of("node_stop"), List.of("node_start", "node_stop"));
+  }
+
+  @Test
+  void repeatsNoLineAfterAMoveBetweenWrites() throws IOException {
+    try (var file = new RotatingFile(directory, "a1-changes", LARGE_CAPACITY_BYTES)) {
+      file.appendLines("first\n");
+      Files.move(getChangesFile(), directory.resolve("shipped"));
+      file.appendLines("second\n");
+    }
+
+    assertThat(directory.resolve("shipped")).hasContent("first");
+    assertThat(getChangesFile()).hasContent("second");
+  }
+
+  @Test
+  void repeatsAWriteThatFailsDuringTheStop() throws Exception {
+    Semaphore failurePermit = new Semaphore(0);
+    AuditWriter writer =
+        new AuditWriter(
+            new RotatingFile(directory, "a1-changes", LARGE_CAPACITY_BYTES) {
+              private boolean hasFailed;
+
+              @Override
+              void appendLines(String lines) throws IOException {
+                if (!hasFailed) {
+                  failurePermit.acquireUninterruptibly();
+                  hasFailed = true;
+                  throw new IOException("The file was replaced during a write");
+                }
+                super.appendLines(lines);
+              }
+            });
+    writer.queueLine(() -> "first\n");
+    waitUntil(failurePermit::hasQueuedThreads);
+    writer.queueLine(() -> "second\n");
+    writer.stopWriting();
+
+    failurePermit.release();
+
+    waitUntil(() -> getChangesFile().toFile().length() == "first\nsecond\n".length());
+    assertThat(getChangesFile()).hasContent("first\nsecond");
   }
 
   @Test
