@@ -311,6 +311,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [shared-commit-group](shared-commit-group.md) | 2027-01-09 | A commit does not wait for another commit's refused cursor | Holds |
 | [join-copies-cursors](join-copies-cursors.md) | 2027-01-09 | A join copies one range at a time, and waits where the heap is full | Holds |
 | [ledger-stale-error](ledger-stale-error.md) | 2027-01-09 | The ledger reports an out-of-order number only after it has verified its ownership | Holds |
+| [ledger-request-encoding](ledger-request-encoding.md) | 2027-01-10 | The ledger reads and prints only UTF-8 | Holds |
 | [ledger-large-snapshot](ledger-large-snapshot.md) | 2027-01-09 | Snapshots span records, and an unresolved payment is UNKNOWN, not ERROR | Holds |
 | [feed-partial-character](feed-partial-character.md) | 2027-01-09 | The feed decodes only complete rows | Holds |
 | [feed-after-a-fork](feed-after-a-fork.md) | 2027-01-09 | The feed skips a repeated payment only if its file has the same row | Holds |
@@ -417,6 +418,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [reload-of-many-rules](reload-of-many-rules.md) | 2027-01-09 | Rules are indexed off the loop | Holds |
 | [unchecked-connection-claims](unchecked-connection-claims.md) | 2027-01-09 | Only checked rights lift the control budget | Holds |
 | [audit-external-rotation](audit-external-rotation.md) | 2027-01-09 | The audit log follows a replaced file | Holds |
+| [audit-write-during-stop](audit-write-during-stop.md) | 2027-01-10 | A stop repeats a failed audit write | Holds |
 | [takeovers-audited-twice](takeovers-audited-twice.md) | 2027-01-09 | No entry was lost; an open needs only a majority of seals | Holds |
 | [contradicting-documents](contradicting-documents.md) | 2027-01-09 | Fifteen contradictions are resolved, one of them in the code | Holds |
 | [blocked-audit-write](blocked-audit-write.md) | 2027-01-09 | A write that blocks for 5 s counts as failing | Holds |

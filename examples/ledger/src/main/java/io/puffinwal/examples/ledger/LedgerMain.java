@@ -1,5 +1,6 @@
 package io.puffinwal.examples.ledger;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.puffinwal.client.LogRange;
@@ -11,6 +12,9 @@ import io.puffinwal.client.TruncatedException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +61,7 @@ public final class LedgerMain {
       System.err.println("requests on stdin: " + REQUEST_SYNTAX);
       System.exit(2);
     }
+    System.setOut(new PrintStream(System.out, true, UTF_8));
     PuffinClientBuilder builder = PuffinClient.createBuilder(arguments[0]);
     if (arguments.length == 4) {
       builder.setTlsFiles(Path.of(arguments[1]), Path.of(arguments[2]), Path.of(arguments[3]));
@@ -64,8 +69,9 @@ public final class LedgerMain {
     // Printing an answer may block, so futures must not complete on the client's I/O threads.
     ExecutorService callbackExecutor = Executors.newSingleThreadExecutor();
     try (PuffinClient client = builder.setCallbackExecutor(callbackExecutor).build()) {
+      // ISO-8859-1 preserves the bytes of each line, which serveRequest decodes.
       new LedgerMain(client, callbackExecutor)
-          .serveRequests(new BufferedReader(new InputStreamReader(System.in, UTF_8)));
+          .serveRequests(new BufferedReader(new InputStreamReader(System.in, ISO_8859_1)));
     } finally {
       callbackExecutor.shutdown();
     }
@@ -73,16 +79,19 @@ public final class LedgerMain {
 
   private void serveRequests(BufferedReader input) throws IOException {
     for (String line = input.readLine(); line != null; line = input.readLine()) {
-      if (!line.isBlank()) {
-        serveRequest(line.strip());
-      }
+      serveRequest(line.getBytes(ISO_8859_1));
     }
     requestPermits.acquireUninterruptibly(MAX_PENDING_REQUEST_COUNT);
   }
 
-  private void serveRequest(String request) throws IOException {
+  private void serveRequest(byte[] line) throws IOException {
+    String request = new String(line, UTF_8).strip();
+    if (request.isEmpty()) {
+      return;
+    }
     CompletableFuture<?> answer;
     try {
+      requireUtf8(line);
       answer = executeRequest(List.of(request.split("\\s+", -1)));
     } catch (RuntimeException e) {
       answer = CompletableFuture.failedFuture(e);
@@ -98,6 +107,15 @@ public final class LedgerMain {
               System.out.println(request + " -> " + text);
               requestPermits.release();
             });
+  }
+
+  /** Replacing malformed bytes would give different shards one name. */
+  private static void requireUtf8(byte[] line) {
+    try {
+      UTF_8.newDecoder().decode(ByteBuffer.wrap(line));
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("The request is not UTF-8", e);
+    }
   }
 
   private CompletableFuture<?> executeRequest(List<String> words) throws IOException {

@@ -23,18 +23,20 @@ final class LedgerProcess implements AutoCloseable {
   private final BlockingQueue<String> printedRequests = new LinkedBlockingQueue<>();
 
   LedgerProcess(String endpoints) throws IOException {
-    process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "@" + System.getProperty("puffin.home") + "/conf/jvm/common.options",
-                "@" + System.getProperty("puffin.home") + "/conf/jvm/command.options",
-                "-cp",
-                System.getProperty("java.class.path"),
-                LedgerMain.class.getName(),
-                endpoints)
-            .redirectError(Redirect.INHERIT)
-            .start();
+    process = createBuilder(endpoints).start();
     answerReader = Thread.ofPlatform().daemon().start(this::readAnswers);
+  }
+
+  static ProcessBuilder createBuilder(String endpoints) {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "@" + System.getProperty("puffin.home") + "/conf/jvm/common.options",
+            "@" + System.getProperty("puffin.home") + "/conf/jvm/command.options",
+            "-cp",
+            System.getProperty("java.class.path"),
+            LedgerMain.class.getName(),
+            endpoints)
+        .redirectError(Redirect.INHERIT);
   }
 
   CompletableFuture<String> sendRequest(String request) {
