@@ -275,10 +275,7 @@ public final class PartitionPlanner {
       }
       for (int partition : node.listPartitions()) {
         if (!plan.getMember(partition).isVoter() || plan.canSpareVoter(partition)) {
-          Optional<ZonePlan.Node> target =
-              plan.findSubstitute(
-                  partition,
-                  candidate -> plan.hasSpaceForPartition(candidate, partition, MAX_SPACE_FRACTION));
+          Optional<ZonePlan.Node> target = plan.findDrainTarget(partition, MAX_SPACE_FRACTION);
           if (target.isPresent()) {
             plan.movePartition(partition, target.get());
             return true;

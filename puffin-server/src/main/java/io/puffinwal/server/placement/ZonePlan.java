@@ -99,14 +99,20 @@ final class ZonePlan {
     for (int partition = 0; partition < partitions.size(); partition++) {
       getAssignee(partition).partitions.set(partition);
     }
+    evenShare = computeEvenShare(_ -> true);
+    meanBytesPerSecond =
+        listNodes().stream().mapToDouble(node -> node.estimatedBytesPerSecond).average().orElse(0);
+  }
+
+  /** Returns the number of partitions per active node that passes {@code filter}. */
+  private double computeEvenShare(Predicate<Node> filter) {
     long activeCount =
         listNodes().stream()
             .filter(node -> !node.isDraining())
             .filter(node -> node.info.incarnation() > 0 || !node.partitions.isEmpty())
+            .filter(filter)
             .count();
-    evenShare = (double) partitions.size() / Math.max(1, activeCount);
-    meanBytesPerSecond =
-        listNodes().stream().mapToDouble(node -> node.estimatedBytesPerSecond).average().orElse(0);
+    return (double) partitions.size() / Math.max(1, activeCount);
   }
 
   Collection<Node> listNodes() {
@@ -215,12 +221,27 @@ final class ZonePlan {
 
   /** Returns the available node that passes {@code filter} and has the least cost, if any. */
   Optional<Node> findSubstitute(int partition, Predicate<Node> filter) {
+    return findSubstitute(partition, filter, evenShare);
+  }
+
+  private Optional<Node> findSubstitute(int partition, Predicate<Node> filter, double share) {
     return findCheapestNode(
         partition,
         filter.and(
             node ->
-                node.isAvailable()
-                    && node.partitions.cardinality() < MAX_SHARE_FACTOR * evenShare));
+                node.isAvailable() && node.partitions.cardinality() < MAX_SHARE_FACTOR * share));
+  }
+
+  /**
+   * Returns a substitute that stays below {@code maxSpaceFraction} of its capacity, if any. The
+   * share that limits it excludes the nodes that are known to lack space for {@code partition}.
+   */
+  Optional<Node> findDrainTarget(int partition, double maxSpaceFraction) {
+    Predicate<Node> hasSpace = node -> hasSpaceForPartition(node, partition, maxSpaceFraction);
+    return findSubstitute(
+        partition,
+        hasSpace,
+        computeEvenShare(hasSpace.or(node -> node.assessment.capacityBytes() == 0)));
   }
 
   Optional<Node> findCheapestNode(int partition, Predicate<Node> filter) {

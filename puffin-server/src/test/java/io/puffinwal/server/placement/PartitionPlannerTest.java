@@ -268,6 +268,41 @@ class PartitionPlannerTest {
     assertThat(balanceUntilStable()).isEqualTo(11);
   }
 
+  /** Node a2 needs three times an even share, because no partition fits on a3 or a4. */
+  @Test
+  void drainsOntoOnlyNodeWithSpace() {
+    createCluster(3, 1, 6);
+    List.of("a2", "a3", "a4").forEach(this::startNode);
+    setLivePercent("a1", 60);
+    for (String nodeId : List.of("a3", "a4")) {
+      assessments.computeIfPresent(nodeId, (_, assessment) -> assessment.withCapacityBytes(8));
+    }
+    state = state.withNode(state.getNode("a1").withMode(NodeInfo.Mode.DRAINING));
+
+    balanceUntilStable();
+
+    assertThat(countPartitions("a2")).isEqualTo(6);
+  }
+
+  /** The capacity of a node that has not reported to this controller is 0. */
+  @ParameterizedTest
+  @CsvSource({"100", "0"})
+  void limitsDrainToTwiceEvenShareWhileNodesAreDown(long capacityBytes) {
+    createCluster(3, 1, 6);
+    List.of("a2", "a3", "a4").forEach(this::startNode);
+    setLivePercent("a1", 60);
+    for (String nodeId : List.of("a3", "a4")) {
+      setEvictable(nodeId, Condition.DOWN);
+      assessments.computeIfPresent(
+          nodeId, (_, assessment) -> assessment.withCapacityBytes(capacityBytes));
+    }
+    state = state.withNode(state.getNode("a1").withMode(NodeInfo.Mode.DRAINING));
+
+    balanceUntilStable();
+
+    assertThat(countPartitions("a2")).isEqualTo(4);
+  }
+
   @Test
   void drainsNodesOfTwoZonesWithoutVacatingBoth() {
     createCluster(3, 3, 300);
