@@ -15,6 +15,7 @@ import io.puffinwal.server.metadata.RebuildPromise;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -346,7 +347,8 @@ final class RebuildPlanner {
     boolean isProven = latest.partitions().stream().allMatch(this::isProven);
     boolean hasRivalHistories = hasRivalHistories();
     nodes.replaceAll(
-        (nodeId, node) -> {
+        (nodeId, merged) -> {
+          NodeInfo node = copyByNodeId.containsKey(nodeId) ? merged : applyLatestStart(merged);
           boolean isGivenUp = hasRivalHistories || !(isProven || isReached(nodeId));
           // No process has the new incarnation, so one that is still running stops.
           return (keepsIncarnation(node, isProven, isGivenUp)
@@ -363,6 +365,24 @@ final class RebuildPlanner {
             latest.partitions().stream()
                 .map(membership -> createMembership(membership, version / VERSIONS_PER_GENERATION))
                 .toList());
+  }
+
+  /**
+   * Returns {@code merged} with the incarnation, address and release of its latest start in any
+   * history, which the merged state can lack. An entry with incarnation 0 may be a new registration
+   * of the id, and is returned unchanged.
+   */
+  private NodeInfo applyLatestStart(NodeInfo merged) {
+    return heads.stream()
+        .flatMap(head -> Stream.ofNullable(head.state().nodes().get(merged.id())))
+        .filter(node -> merged.incarnation() > 0 && node.incarnation() > merged.incarnation())
+        .max(Comparator.comparingLong(NodeInfo::incarnation))
+        .map(
+            node ->
+                merged
+                    .withIncarnation(node.incarnation(), node.address())
+                    .withRelease(node.release()))
+        .orElse(merged);
   }
 
   /**

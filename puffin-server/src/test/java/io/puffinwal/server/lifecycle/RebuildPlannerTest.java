@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RebuildPlannerTest {
   private static final Release RELEASE_030 = new Release("0.3.0", Release.TIMESTAMP_FEATURE_LEVEL);
   private static final long INCARNATION = 1;
+  private static final String RESTARTED_ADDRESS = "c1-restarted:7400";
 
   @Test
   void waitsForNodeThatAcceptsOutdatedStoreWhileAnotherIsUnreachable() {
@@ -163,6 +164,51 @@ class RebuildPlannerTest {
             .createPlan(/* acceptsUnreachable= */ false, Instant.EPOCH);
 
     assertThat(plan.state().getNode("c1").incarnation()).isEqualTo(plan.state().version() - 1);
+  }
+
+  /** A greater incarnation ends the process, and {@code trust-disks} misses a lower one's disk. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void keepsLatestStartOfUnreachableNodeOfRelease030(boolean isDowngraded) {
+    NodeInfo node =
+        rebuildWithoutRestartedNode(isDowngraded ? Release.CURRENT : RELEASE_030, RELEASE_030)
+            .getNode("c1");
+
+    assertThat(node.incarnation()).isEqualTo(INCARNATION + 1);
+    assertThat(node.address()).isEqualTo(RESTARTED_ADDRESS);
+    assertThat(node.release()).isEqualTo(RELEASE_030);
+    assertThat(node.mode()).isEqualTo(NodeInfo.Mode.DRAINING);
+  }
+
+  @Test
+  void endsIncarnationOfUnreachableNodeThatWasUpgradedInAnotherHistory() {
+    ClusterState rebuilt = rebuildWithoutRestartedNode(RELEASE_030, Release.CURRENT);
+
+    assertThat(rebuilt.getNode("c1").incarnation()).isEqualTo(rebuilt.version() - 1);
+  }
+
+  /** Only the store has the restart of c1, which holds no partition and does not answer. */
+  private static ClusterState rebuildWithoutRestartedNode(
+      Release previousRelease, Release runningRelease) {
+    ClusterState initial = ClusterStates.createInitial(3, 2, 1);
+    NodeInfo node = initial.getNode("c1").withIncarnation(INCARNATION).withRelease(previousRelease);
+    ClusterState joined =
+        ClusterStates.completeJoins(
+            initial.withPartitions(List.of(initial.getMembership(0).removeVoter(2, "c2"))),
+            _ -> true);
+    StoredClusterState first = StoredClusterState.createFirst(joined.withNode(node));
+    ClusterState drained = joined.withNode(node.withMode(NodeInfo.Mode.DRAINING));
+    StoredClusterState advanced = first.createSuccessor(drained, 1).createSuccessor(drained, 1);
+    NodeInfo restartedNode =
+        node.withIncarnation(INCARNATION + 1, RESTARTED_ADDRESS).withRelease(runningRelease);
+    StoredClusterState restored = first.createSuccessor(joined.withNode(restartedNode), 2);
+    SortedMap<String, NodeCopy> copies = new TreeMap<>();
+    for (String nodeId : List.of("a1", "a2", "b1", "b2", "c2")) {
+      copies.put(nodeId, new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, advanced, 0));
+    }
+    return new RebuildPlanner(copies, Map.of(), restored)
+        .createPlan(/* acceptsUnreachable= */ false, Instant.EPOCH)
+        .state();
   }
 
   /** Node c1 has restarted in a history of its own, which ranks below that of a1 and b1. */
