@@ -250,6 +250,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [delayed-rebuild-write](delayed-rebuild-write.md) | 2027-01-09 | The oracle treats a delayed rebuild as a restore, and a repeated initialization as another cluster | Holds |
 | [rebuild-ends-earlier-release](rebuild-ends-earlier-release.md) | 2027-01-09 | A node of 0.3.0 keeps its incarnation in a rebuild, or the rebuild waits for its restart | Holds |
 | [rebuild-ends-restarted-node](rebuild-ends-restarted-node.md) | 2027-01-09 | A rebuild waits for a node of 0.3.0 that has restarted in a fork | Holds |
+| [rebuild-ends-unreachable-node](rebuild-ends-unreachable-node.md) | 2027-01-10 | A rebuild uses the latest start of an unreachable node in any history | Holds |
 | [simulated-initialization](simulated-initialization.md) | 2027-01-09 | The simulated operator initializes again only on the advice of the rebuild command | Holds |
 | [stale-marks-stop-new-cluster](stale-marks-stop-new-cluster.md) | 2027-01-09 | `cluster init` resets the disk marks of an earlier cluster | Holds |
 | [cursors-after-a-fork](cursors-after-a-fork.md) | 2027-01-09 | Giving up a history gives every consumer a new id | Holds |
@@ -395,6 +396,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [drain-without-space](drain-without-space.md) | 2027-01-09 | A drain names the nodes on which no remaining partition fits | Holds |
 | [rebalance-without-space](rebalance-without-space.md) | 2027-01-09 | A rebalance ends and names the nodes without space | Holds |
 | [small-node-blocks-rebalance](small-node-blocks-rebalance.md) | 2027-01-09 | Balancing skips a node on which no partition fits | Holds |
+| [small-nodes-block-drain](small-nodes-block-drain.md) | 2027-01-10 | The share limit of a drain excludes nodes without space | Holds |
 | [waiting-cases](waiting-cases.md) | 2027-01-09 | Four windows are shorter; the remaining waits follow from the fault model | Holds |
 | [overloaded-substitutions](overloaded-substitutions.md) | 2027-01-09 | In a small simulation, substitutions under overload do not outlast it | Holds |
 | [full-clusters](full-clusters.md) | 2027-01-09 | Partitions move by their measured sizes | Holds |
