@@ -14,15 +14,19 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.RecoveryEpochs;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
+import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,9 @@ final class WriterRecovery {
 
   /** A blocked attempt returns its permit but keeps its memory, so this count bounds those. */
   private static final int MAX_BLOCKED_ATTEMPT_COUNT = 1024;
+
+  private static final long MAX_READ_IDLE_TICKS =
+      NodePool.PEER_REQUEST_TIMEOUT.dividedBy(NodeChannel.TICK);
 
   private final WriterContext context;
   private final ClusterView cluster;
@@ -230,13 +237,14 @@ final class WriterRecovery {
       return;
     }
     Read read = new Read(id, startIndex, endIndex, AppendComparison.PAGE_BYTES, true);
-    channel.request(
+    requestPage(
+        attempt,
+        channel,
         read,
-        NodePool.PEER_REQUEST_TIMEOUT,
         response -> {
           RecordBatch batch =
               response instanceof Records records ? read.selectRecords(records) : null;
-          if (attempt.isEnded() || batch == null || batch.count() == 0 || !batch.isIntact(id)) {
+          if (batch == null || batch.count() == 0 || !batch.isIntact(id)) {
             attempt.reportBlocked();
             // A successor may have truncated the records.
             lease.checkFencing();
@@ -248,6 +256,34 @@ final class WriterRecovery {
             onClone.run();
           }
         });
+  }
+
+  /**
+   * Passes the response or a {@link Failure} to {@code onResponse}, unless {@code attempt} ends
+   * first. The timeouts of the read and of {@code attempt} restart while {@code channel} receives a
+   * large message, which is the page or precedes it.
+   */
+  private void requestPage(
+      Scope attempt, NodeChannel channel, Read read, Consumer<Message> onResponse) {
+    RequestScope request = attempt.addResource(() -> {});
+    Runnable checkProgress =
+        new Runnable() {
+          private int idleTicks;
+
+          @Override
+          public void run() {
+            if (channel.isReceivingMessage()) {
+              idleTicks = 0;
+              cluster.getOperations().restartTimeout(attempt);
+            } else if (++idleTicks > MAX_READ_IDLE_TICKS) {
+              request.close();
+              onResponse.accept(Failure.ofUnavailable(channel.getNodeId() + ": read timed out"));
+            }
+          }
+        };
+    request.openChild(
+        cluster.getLoop().schedulePeriodically(NodeChannel.TICK, checkProgress)::cancel);
+    channel.request(read, Read.TIMEOUT, request, onResponse);
   }
 
   /** R28: a discarded record keeps its timestamp in the next segment, so it raises no bound. */
