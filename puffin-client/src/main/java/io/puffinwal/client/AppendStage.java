@@ -5,7 +5,10 @@ package io.puffinwal.client;
  * the quorum. Each stage is a difference of one machine's clock, so clock offsets have no effect.
  */
 public enum AppendStage {
-  /** From the call until the I/O thread hands the append's frame to its connections. */
+  /**
+   * From the call until the I/O thread hands the append's last frame to its connections. It is the
+   * only stage of an append that a recovery or a query finds committed.
+   */
   CLIENT_QUEUE,
   /** Until the kernel has accepted the frame. Long if the link or the node does not keep up. */
   SOCKET,

@@ -11,6 +11,7 @@ import io.puffinwal.client.QueueFullException;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.cluster.ClientSettings;
+import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.quorum.LeaseGroup;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
@@ -299,8 +300,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
               .formatted(commits.getName(), endSequence, getSentEnd()));
     }
     while (commits.getCommittedEnd() < endSequence) {
-      PendingAppend append = removeFirstAppend();
-      commits.commitRecord(append.payloadBytes, append.callback);
+      commitFirstAppend();
     }
     commits.notifyObservers();
   }
@@ -310,17 +310,22 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
    * committed one at its sequence. The appender must be closed.
    */
   public boolean commitIfEqual(LogRecord record) {
-    PendingAppend append;
-    synchronized (this) {
-      append = requireNonNull(backlog.getFirst());
-    }
     if (!createRecordMatcher().test(record)) {
       return false;
     }
-    removeFirstAppend();
-    commits.commitRecord(append.payloadBytes, append.callback);
+    commitFirstAppend();
     commits.notifyObservers();
     return true;
+  }
+
+  private void commitFirstAppend() {
+    PendingAppend append = removeFirstAppend();
+    commits.commitRecord(append.payloadBytes, append.callback);
+    ClusterView cluster = context.cluster();
+    cluster
+        .getCounters()
+        .getAppendTimings()
+        .recordResolvedAppend(append.acceptedNanos, cluster.getLoop().getNanoTime());
   }
 
   /**
@@ -657,8 +662,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     reserveCapacity(memoryBytes);
     try {
       byte[] payload = Arrays.copyOfRange(buffer, offset, offset + length);
+      long nowNanos = context.cluster().getLoop().getNanoTime();
       PendingAppend append =
-          new PendingAppend(acceptedEnd, length, timestampMillis, crc, payload, callback);
+          new PendingAppend(acceptedEnd, length, timestampMillis, crc, payload, callback, nowNanos);
       if (backlogCount == 0) {
         sentTimestampMillis = lastTimestampMillis;
         context.backlogListeners().add(listener);

@@ -325,20 +325,12 @@ final class AppendStream {
             frame.areAllRecordsCommitted()
                 && (frame.getTruncations().isEmpty()
                     || route.isQuorum(frame.acknowledgedZones & votingZones)));
-    if (isSample && frame.getRecordCount() > 0) {
-      cluster
-          .getCounters()
-          .getAppendTimings()
-          .recordFrame(
-              frame.getRecordCount(),
-              frame.acceptedNanos,
-              frame.sentNanos,
-              frame.writtenNanosByZone[zoneIndex],
-              requireNonNull(ack).queueMicros(),
-              ack.diskMicros(),
-              receivedNanos,
-              cluster.getLoop().getNanoTime());
-    }
+    frame.reportLatencies(
+        cluster.getCounters().getAppendTimings(),
+        zoneIndex,
+        ack,
+        receivedNanos,
+        cluster.getLoop().getNanoTime());
     boolean isSettled = !frame.hasPendingRecords();
     if (isSettled) {
       window.removeFrame(frame, isCommitted);

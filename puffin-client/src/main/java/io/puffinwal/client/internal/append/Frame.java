@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.client.AppendCallback;
+import io.puffinwal.client.internal.cluster.AppendTimings;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.AppendFrame;
@@ -80,7 +81,9 @@ final class Frame {
   /** Whether the frame's round trip has ended, with a quorum or without. */
   boolean isMeasured;
 
-  long acceptedNanos;
+  /** The acceptance time of all records that bypass the backlog, which saves their clock reads. */
+  long openedNanos;
+
   long sentNanos;
   long firstAckNanos;
   final long[] writtenNanosByZone = new long[Limits.MAX_ZONE_COUNT];
@@ -92,8 +95,12 @@ final class Frame {
   private long[] sequences = {};
   private long[] indexes = {};
   private long[] previousLocations = {};
+  private long[] acceptedNanosByRecord = {};
   private int[] slots = {};
   private int[] uncommittedCounts = {};
+
+  /** Whether the record has committed since the last {@link #reportLatencies}. */
+  private boolean[] hasUnreportedLatency = {};
 
   /** The zones that have the record, and have refused another one. */
   private int[] acceptingZones = {};
@@ -166,6 +173,8 @@ final class Frame {
     sequences = Arrays.copyOf(sequences, maxRecordCount);
     indexes = Arrays.copyOf(indexes, maxRecordCount);
     previousLocations = Arrays.copyOf(previousLocations, maxRecordCount);
+    acceptedNanosByRecord = Arrays.copyOf(acceptedNanosByRecord, maxRecordCount);
+    hasUnreportedLatency = Arrays.copyOf(hasUnreportedLatency, maxRecordCount);
     slots = Arrays.copyOf(slots, maxRecordCount);
     uncommittedCounts = Arrays.copyOf(uncommittedCounts, maxRecordCount);
     acceptingZones = Arrays.copyOf(acceptingZones, maxRecordCount);
@@ -217,7 +226,8 @@ final class Frame {
       int length,
       long timestampMillis,
       int crc,
-      AppendCallback callback) {
+      AppendCallback callback,
+      long acceptedNanos) {
     int count = recordCount;
     long index = recordSequence - source.getSegmentStart();
     int payloadOffset = offsets[count] + RecordBatch.RECORD_HEADER_BYTES;
@@ -232,6 +242,8 @@ final class Frame {
     offsets[count + 1] = payloadOffset + storedBytes;
     queues[count] = source.getCommits();
     callbacks[count] = callback;
+    acceptedNanosByRecord[count] = acceptedNanos;
+    hasUnreportedLatency[count] = false;
     sequences[count] = recordSequence;
     indexes[count] = index;
     slots[count] = source.getSlot();
@@ -341,10 +353,43 @@ final class Frame {
     if (sequences[startIndex] == queue.getCommittedEnd()) {
       for (int index = startIndex; index < endIndex && isPending(index); index++) {
         states[index] = RecordState.COMMITTED;
+        hasUnreportedLatency[index] = true;
         committedCount++;
         queue.commitRecord(getPayloadBytes(index), callbacks[index]);
       }
       queue.notifyObservers();
+    }
+  }
+
+  /**
+   * Adds the records that have committed since the last call to {@code timings}. Allocates nothing.
+   *
+   * @param ack the response of {@code zoneIndex} that has committed them, or null if none has
+   */
+  void reportLatencies(
+      AppendTimings timings,
+      int zoneIndex,
+      @Nullable FrameAck ack,
+      long receivedNanos,
+      long completedNanos) {
+    for (int first = 0, end; first < recordCount; first = end) {
+      long acceptedNanos = acceptedNanosByRecord[first];
+      int appendCount = 0;
+      for (end = first; end < recordCount && acceptedNanosByRecord[end] == acceptedNanos; end++) {
+        appendCount += hasUnreportedLatency[end] ? 1 : 0;
+        hasUnreportedLatency[end] = false;
+      }
+      if (appendCount > 0) {
+        timings.recordFrame(
+            appendCount,
+            acceptedNanos,
+            sentNanos,
+            ack == null ? sentNanos : writtenNanosByZone[zoneIndex],
+            ack == null ? 0 : ack.queueMicros(),
+            ack == null ? 0 : ack.diskMicros(),
+            receivedNanos,
+            completedNanos);
+      }
     }
   }
 
@@ -377,7 +422,13 @@ final class Frame {
             : view.getLong(offsets[index + 1] - Long.BYTES);
     queue.addReturned(
         new PendingAppend(
-            sequences[index], length, timestampMillis, crc, payload, callbacks[index]),
+            sequences[index],
+            length,
+            timestampMillis,
+            crc,
+            payload,
+            callbacks[index],
+            acceptedNanosByRecord[index]),
         previousLocations[index]);
     states[index] = RecordState.FINISHED;
     returnedCount++;

@@ -58,7 +58,16 @@ final class FrameBuilder {
       AppendCallback callback) {
     Frame frame = findFrame(length);
     if (frame != null) {
-      frame.addRecord(source, sequence, payload, offset, length, timestampMillis, crc, callback);
+      frame.addRecord(
+          source,
+          sequence,
+          payload,
+          offset,
+          length,
+          timestampMillis,
+          crc,
+          callback,
+          frame.openedNanos);
     }
     return frame != null;
   }
@@ -110,7 +119,8 @@ final class FrameBuilder {
           append.payloadBytes,
           append.timestampMillis,
           append.crc,
-          append.callback);
+          append.callback,
+          append.acceptedNanos);
       count++;
     }
     return count;
@@ -222,7 +232,7 @@ final class FrameBuilder {
     if (frame == null || !frame.hasSpace(payloadBytes)) {
       return null;
     }
-    frame.acceptedNanos = loop.getNanoTime();
+    frame.openedNanos = loop.getNanoTime();
     frame.sequence = nextSequence++;
     emptyFrames.removeFirst();
     if (openFrame == null) {

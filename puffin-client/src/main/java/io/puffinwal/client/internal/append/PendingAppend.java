@@ -21,6 +21,10 @@ final class PendingAppend {
   final byte[] payload;
 
   final AppendCallback callback;
+
+  /** The event loop's time at which the append's latency starts. */
+  final long acceptedNanos;
+
   @Nullable PendingAppend next;
 
   PendingAppend(
@@ -29,12 +33,14 @@ final class PendingAppend {
       long timestampMillis,
       int crc,
       byte[] payload,
-      AppendCallback callback) {
+      AppendCallback callback,
+      long acceptedNanos) {
     this.sequence = sequence;
     this.payloadBytes = payloadBytes;
     this.timestampMillis = timestampMillis;
     this.crc = crc;
     this.payload = payload;
     this.callback = callback;
+    this.acceptedNanos = acceptedNanos;
   }
 }

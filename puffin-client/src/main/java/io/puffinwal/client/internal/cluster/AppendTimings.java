@@ -28,9 +28,10 @@ public final class AppendTimings {
   private final AtomicLongArray values = new AtomicLongArray(BUCKET_COUNT * ROW_LENGTH);
 
   /**
-   * Records one frame, without allocating. Only the event loop may call this.
+   * Records {@code recordCount} appends of one frame, without allocating. Only the event loop may
+   * call this.
    *
-   * @param acceptedNanos when the frame's first append was called
+   * @param acceptedNanos when the first of them was called
    * @param flushedNanos when the frame was handed to its connections
    * @param writtenNanos when the kernel accepted it for the node that completed the quorum
    * @param queueMicros from that node's acknowledgement, like {@code diskMicros}
@@ -66,6 +67,11 @@ public final class AppendTimings {
     addValue(
         rowOffset + AppendStage.RETURN.ordinal(),
         (completedNanos - receivedNanos) / 1000 * recordCount);
+  }
+
+  /** Like {@link #recordFrame}, for an append that a query has found committed (R13, R29). */
+  public void recordResolvedAppend(long acceptedNanos, long nowNanos) {
+    recordFrame(1, acceptedNanos, nowNanos, nowNanos, 0, 0, nowNanos, nowNanos);
   }
 
   /**

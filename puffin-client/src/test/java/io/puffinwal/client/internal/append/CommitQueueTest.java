@@ -52,7 +52,7 @@ final class CommitQueueTest {
   @Test
   void completesWaitersByTheirOwnEndSequenceInAnyRegistrationOrder() {
     PendingAppendList unsent = new PendingAppendList();
-    unsent.addLast(new PendingAppend(2, 0, 0, 0, new byte[0], NO_CALLBACK));
+    unsent.addLast(new PendingAppend(2, 0, 0, 0, new byte[0], NO_CALLBACK, 0));
     List<String> outcomes = new ArrayList<>();
     for (int endSequence : new int[] {3, 1, 2}) {
       queue.waitForCommit(
