@@ -351,6 +351,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [import-outcome-limit](import-outcome-limit.md) | 2027-01-09 | Imports respect the limit on queued outcomes | Holds |
 | [backpressure-count](backpressure-count.md) | 2027-01-09 | The backpressure count matches the exceptions | Holds |
 | [large-frames-on-slow-links](large-frames-on-slow-links.md) | 2027-01-09 | A large record crosses a slow link | Holds |
+| [recovery-on-slow-links](recovery-on-slow-links.md) | 2027-01-10 | A writer's recovery compares a large record over a slow link | Holds |
+| [histogram-omits-outage](histogram-omits-outage.md) | 2027-01-10 | The latency histogram counts every committed append from its call | Holds |
 | [full-logs-block-moves](full-logs-block-moves.md) | 2027-01-09 | Full logs do not block other moves | Holds |
 | [idle-fencing-without-zookeeper](idle-fencing-without-zookeeper.md) | 2027-01-09 | An idle writer learns of its successor without ZooKeeper | Holds |
 | [blocked-callback-holds-reserve-slots](blocked-callback-holds-reserve-slots.md) | 2027-01-09 | A blocked callback holds no reserve slot | Holds |
