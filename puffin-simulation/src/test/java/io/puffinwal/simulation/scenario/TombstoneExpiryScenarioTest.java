@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedConnection;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -167,6 +170,78 @@ class TombstoneExpiryScenarioTest extends Scenario {
 
     waitUntil(
         () -> cluster.listNodes().stream().allMatch(node -> findReplica(node, append) == null));
+  }
+
+  /** The voter of zone A misses the deletion, and answers every small request. */
+  @RepeatedTest(SEED_COUNT)
+  void tombstoneExpiresWhileAntiEntropyWithOneVoterFails() {
+    checkExpiryWithoutZoneA(
+        matchType(MessageType.COMPARE_DIGESTS).or(matchType(MessageType.SYNCHRONIZE)));
+  }
+
+  /** Small requests share packets with large ones, so the generation queries stall too. */
+  @RepeatedTest(SEED_COUNT)
+  void tombstoneExpiresWhileAllBulkConnectionsToOneVoterStall() {
+    checkExpiryWithoutZoneA(
+        delivery ->
+            delivery.connection().getTrafficClass() == TrafficClass.BULK
+                && delivery.requestId() != 0);
+  }
+
+  /**
+   * Stalls each connection that carries a message matching {@code isLarge} from a node to the voter
+   * of zone A. That voter keeps a deleted segment unsealed, with a record of a paused writer.
+   */
+  private void checkExpiryWithoutZoneA(Predicate<Delivery> isLarge) {
+    startCluster(1);
+    SimulatedWriter pausedWriter = openWriter();
+    AppendHistory append = commitRecords(pausedWriter, 1).getFirst();
+    long memberId = getMember(ZONE_A).memberId();
+    Set<Host> peerHosts = Set.of(getVoter(ZONE_B).getHost(), getVoter(ZONE_C).getHost());
+    Predicate<Delivery> isFromPeer =
+        matchReceiverZones(ZONE_A).and(delivery -> peerHosts.contains(delivery.sender().getHost()));
+    Set<SimulatedConnection> stalledConnections = new HashSet<>();
+    Runnable stopStalls =
+        dropMessages(
+            delivery -> {
+              if (isFromPeer.and(isLarge).test(delivery)) {
+                stalledConnections.add(delivery.connection());
+              }
+              return stalledConnections.contains(delivery.connection());
+            });
+    // Otherwise the voter of zone A would learn of the deletion from its own requests.
+    Runnable resumeRepair =
+        dropMessages(
+            matchType(MessageType.SYNCHRONIZE)
+                .or(matchType(MessageType.GET_STATUS))
+                .or(matchType(MessageType.RELAY))
+                .or(matchType(MessageType.SEAL))
+                .and(delivery -> delivery.sender().getHost() == getVoter(ZONE_A).getHost()));
+    Runnable reconnect = disconnect(pausedWriter.getClient(), ZONE_B, ZONE_C);
+    AppendHistory lateAppend = sendRecords(pausedWriter, 1).getFirst();
+    waitUntil(() -> storesRecord(getVoter(ZONE_A), lateAppend));
+    pausedWriter.getClient().getProcess().pause();
+    SimulatedClient client = startClient();
+    disconnect(client, ZONE_A);
+
+    SimulatedWriter writer = takeOverAndTruncate(client);
+    waitUntil(
+        () ->
+            findReplica(getVoter(ZONE_B), append) == null
+                && findReplica(getVoter(ZONE_C), append) == null);
+    assertThat(getMember(ZONE_A).memberId()).isEqualTo(memberId);
+    assertThat(storesRecord(getVoter(ZONE_A), lateAppend)).isTrue();
+
+    resumeRepair.run();
+    reconnect.run();
+    pausedWriter.getClient().getProcess().resume();
+    waitUntil(() -> pausedWriter.getPendingCount() == 0);
+    assertThat(lateAppend.isAcknowledged()).isFalse();
+    commitRecords(writer, 1);
+    stopStalls.run();
+    waitUntil(
+        () -> cluster.listNodes().stream().allMatch(node -> findReplica(node, append) == null));
+    assertThat(replayLog()).isEqualTo(writer.getCommittedEndSequence());
   }
 
   private void disconnectVotersOfZonesAAndB() {
