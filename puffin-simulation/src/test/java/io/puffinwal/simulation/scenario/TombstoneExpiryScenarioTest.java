@@ -216,7 +216,7 @@ class TombstoneExpiryScenarioTest extends Scenario {
                 .or(matchType(MessageType.GET_STATUS))
                 .or(matchType(MessageType.RELAY))
                 .or(matchType(MessageType.SEAL))
-                .and(delivery -> delivery.sender().getHost() == getVoter(ZONE_A).getHost()));
+                .and(delivery -> delivery.sender().getHost().equals(getVoter(ZONE_A).getHost())));
     Runnable reconnect = disconnect(pausedWriter.getClient(), ZONE_B, ZONE_C);
     AppendHistory lateAppend = sendRecords(pausedWriter, 1).getFirst();
     waitUntil(() -> storesRecord(getVoter(ZONE_A), lateAppend));
