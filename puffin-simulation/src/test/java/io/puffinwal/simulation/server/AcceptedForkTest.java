@@ -9,6 +9,7 @@ import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.TrustDisks;
@@ -101,6 +102,29 @@ class AcceptedForkTest extends RebuildFixture {
         });
 
     acceptFork();
+
+    assertAllRecordsSurvive();
+    assertThat(listPayloads(pollPages(openConsumer(findLog(0))))).containsExactly("record-1");
+  }
+
+  /**
+   * The registry is marked as unmigrated after the rebuild, as if neither history had copied it.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "The migration resets the cursors after any accepted fork",
+      withExceptions = AssertionError.class)
+  void forkBeforeTheConsumerMigrationKeepsTheCursors() {
+    startCluster(1, 2);
+    commitAllRecords(findLog(0));
+    joinInSeparatePartitions(this::restartNodes);
+    acceptFork();
+
+    cluster.changeState(
+        state ->
+            state.withConsumers(
+                new ConsumerRegistry(state.consumers().registrations(), List.of(), false)));
+    cluster.waitUntil(() -> cluster.getState().consumers().isMigrated(), TIMEOUT);
 
     assertAllRecordsSurvive();
     assertThat(listPayloads(pollPages(openConsumer(findLog(0))))).containsExactly("record-1");

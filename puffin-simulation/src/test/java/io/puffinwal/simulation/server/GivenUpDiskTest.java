@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.LogName;
@@ -27,13 +28,19 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.StoreCursorsResponse;
 import io.puffinwal.protocol.message.TrustDisks;
+import io.puffinwal.protocol.metadatalog.EpochHistory;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -276,6 +283,120 @@ class GivenUpDiskTest extends RebuildFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The instance does not load the archive of the cursor's last record",
+      withExceptions = AssertionError.class)
+  void taggedCursorInAnArchivedEpochStopsTheNextInstance() {
+    String name = storeLostCursorAtArchiveEnd(/* isForgotten= */ false);
+
+    assertThatThrownBy(() -> pollPages(openConsumer(name)))
+        .hasMessageContaining("lost a committed record");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The entry has no range for the cursor's last record",
+      withExceptions = AssertionError.class)
+  void taggedCursorInAForgottenEpochStopsTheNextInstance() {
+    String name = storeLostCursorAtArchiveEnd(/* isForgotten= */ true);
+
+    assertThatThrownBy(() -> pollPages(openConsumer(name)))
+        .hasMessageContaining("lost a committed record");
+  }
+
+  /** Returns the log's name. An instance loads the archive of the cursor's next record. */
+  private String storeLostCursorAtArchiveEnd(boolean isForgotten) {
+    int lostRecordCount = 60;
+    loseDeliveredRecords(
+            lostRecordCount, /* isCommitted= */ false, this::createShortRetentionClient)
+        .close();
+    String name = findLog(0);
+    PuffinClient client = createShortRetentionClient();
+    writeEpochs(client, name, lostRecordCount);
+    var archive = readHistory(name).archives().getFirst();
+    if (archive.endSequence() > lostRecordCount) {
+      throw new IllegalStateException("Archive ends after the lost records: archive=" + archive);
+    }
+    storeCursor(name, archive.endSequence(), lostEpoch, IntStream.range(0, 3));
+    if (isForgotten) {
+      waitForResult(waitForResult(client.openWriter(name)).truncateLog(archive.endSequence()));
+      cluster.runFor(COLLECTION_DURATION);
+      writeEpochs(client, name, 300);
+      if (readHistory(name).oldestResolvableEpoch() <= archive.lastEpoch()) {
+        throw new IllegalStateException("Archive is not forgotten: archive=" + archive);
+      }
+    }
+    return name;
+  }
+
+  /** With 2 lost opens, the next epoch is below that of the delivered record. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void tailFailsAfterALostEpoch(int lostOpenCount) {
+    startCluster(1, 1);
+    String name = findLog(0);
+    RecordingSubscriber tail = startTail(name);
+    loseEpochs(lostOpenCount, openConsumer(name));
+
+    assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
+    cluster.runFor(COLLECTION_DURATION);
+
+    assertThat(tail.payloads).containsExactly("record-0", "lost");
+    assertThat(tail.end).isCompletedExceptionally();
+    assertThat(tail.end.exceptionNow()).hasMessageContaining("lost a delivered record");
+  }
+
+  @Test
+  void standbyFailsAfterALostEpoch() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    LogStandby standby = createClient().openStandby(name, 0, _ -> {});
+    loseEpochs(1, openConsumer(name));
+    assertThat(standby.getNextSequence()).isEqualTo(2);
+
+    assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
+
+    assertThatThrownBy(() -> waitForResult(standby.takeOverLog()))
+        .hasMessageContaining("lost a delivered record");
+  }
+
+  @Test
+  void tailContinuesAfterALostOpenWithoutRecords() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    RecordingSubscriber tail = startTail(name);
+    openConsumer(name);
+    loseWrites(
+        0,
+        () -> {
+          runClient(client -> client.openWriter(name));
+          cluster.runFor(SETTLING_DURATION);
+        });
+
+    assertThat(openAndAppend(name, "next")).isEqualTo(1);
+    cluster.runFor(COLLECTION_DURATION);
+
+    assertThat(tail.payloads).containsExactly("record-0", "next");
+    assertThat(tail.end).isNotDone();
+  }
+
+  @Test
+  void tailContinuesAfterATrueStatement() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    RecordingSubscriber tail = startTail(name);
+    killNodes(List.of("a0", "b0"));
+    startNodes(List.of("a0"));
+
+    declareGone("b0", "a0");
+
+    assertThat(openAndAppend(name, "next")).isEqualTo(1);
+    cluster.runFor(COLLECTION_DURATION);
+    assertThat(tail.payloads).containsExactly("record-0", "next");
+    assertThat(tail.end).isNotDone();
+  }
+
+  @Test
   void wrongEpochInACommittedPageStopsNoInstance() {
     startCluster(1, 1);
     String name = findLog(0);
@@ -393,8 +514,11 @@ class GivenUpDiskTest extends RebuildFixture {
   /** Returns an instance whose last record is lost together with {@code openCount} entries. */
   private LogConsumer loseEpochs(int openCount) {
     startCluster(1, 1);
+    return loseEpochs(openCount, openConsumer(findLog(0)));
+  }
+
+  private LogConsumer loseEpochs(int openCount, LogConsumer consumer) {
     String name = findLog(0);
-    LogConsumer consumer = openConsumer(name);
     loseWrites(
         0,
         () -> {
@@ -431,6 +555,63 @@ class GivenUpDiskTest extends RebuildFixture {
             });
   }
 
+  private RecordingSubscriber startTail(String name) {
+    var subscriber = new RecordingSubscriber();
+    createClient().openReader(name).tailRecords(0).subscribe(subscriber);
+    cluster.runFor(SETTLING_DURATION);
+    return subscriber;
+  }
+
+  private static final class RecordingSubscriber implements Flow.Subscriber<List<LogRecord>> {
+    final List<String> payloads = new ArrayList<>();
+    final CompletableFuture<Boolean> end = new CompletableFuture<>();
+
+    @Override
+    public void onSubscribe(Flow.Subscription subscription) {
+      subscription.request(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void onNext(List<LogRecord> records) {
+      records.forEach(record -> payloads.add(new String(record.payload(), UTF_8)));
+    }
+
+    @Override
+    public void onError(Throwable cause) {
+      end.completeExceptionally(cause);
+    }
+
+    @Override
+    public void onComplete() {
+      end.complete(true);
+    }
+  }
+
+  private PuffinClient createShortRetentionClient() {
+    SimulatedProcess process = cluster.createProcess("operator");
+    return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
+        .setMaxEntryItemCount(8)
+        .setOutcomeRetention(Duration.ofSeconds(1))
+        .build(process, cluster.createNetwork(process));
+  }
+
+  private void writeEpochs(PuffinClient client, String name, int epochCount) {
+    for (int count = 0; count < epochCount; count++) {
+      LogWriter writer = waitForResult(client.openWriter(name));
+      waitForResult(writer.appendRecord("replacement".getBytes(UTF_8)));
+    }
+  }
+
+  private EpochHistory readHistory(String name) {
+    cluster.runFor(SETTLING_DURATION);
+    QuorumLogId id = cluster.getState().getMetadataLogId(LogName.of(name));
+    return cluster.getNode(getVoterId(0)).getStore().listLogs().stream()
+        .filter(log -> log.getId().equals(id))
+        .map(log -> MetadataEntryCodec.decode(log.getState().copyEntryPayload()).history())
+        .findFirst()
+        .orElseThrow();
+  }
+
   private long openAndAppend(String name, String payload) {
     return runClient(
         client ->
@@ -456,18 +637,26 @@ class GivenUpDiskTest extends RebuildFixture {
 
   /** Returns an instance that has received the record at sequence 1, which is lost. */
   private LogConsumer loseDeliveredRecord(boolean isCommitted) {
+    return loseDeliveredRecords(1, isCommitted, this::createClient);
+  }
+
+  private LogConsumer loseDeliveredRecords(
+      int recordCount, boolean isCommitted, Supplier<PuffinClient> clientFactory) {
     startCluster(1, 2);
     if (featureLevel != cluster.getState().featureLevel()) {
       cluster.changeState(state -> state.withFeatureLevel(featureLevel));
     }
     String name = findLog(0);
-    LogWriter writer = openInPartition(createClient(), 1, name);
+    LogWriter writer = openInPartition(clientFactory.get(), 1, name);
     lostEpoch = writer.getEpoch();
     LogConsumer consumer = openConsumer(name);
     loseWrites(
         1,
         () -> {
-          waitForResult(writer.appendRecord("lost".getBytes(UTF_8)));
+          IntStream.range(0, recordCount)
+              .mapToObj(_ -> writer.appendRecord("lost".getBytes(UTF_8)))
+              .toList()
+              .forEach(this::waitForResult);
           List<LogPage> pages = pollPages(consumer);
           if (isCommitted) {
             waitForResult(consumer.commitPages(pages));

@@ -6,11 +6,11 @@ import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.reader.LostRecordDetector;
 import io.puffinwal.client.internal.reader.RetainedSubscriber;
 import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
-import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.function.Consumer;
@@ -28,19 +28,11 @@ final class LogTail implements RetainedSubscriber {
   /** Written only by the stream's event loop. */
   private volatile long nextSequence;
 
-  /** The last record that this tail or an earlier one has delivered. */
-  private long lastEpoch;
+  /** Has the last record that this tail or an earlier one has delivered. */
+  private final LostRecordDetector lossDetector;
 
-  private long lastSequence = -1;
-
-  /** The delivered sequences of {@link #lastEpoch}, for the consumer's event loop. */
+  /** The delivered sequences of that record's epoch, for the consumer's event loop. */
   private volatile EpochHistory.Range deliveredRange = new EpochHistory.Range(0, 0, 0);
-
-  /** The opener of {@link #lastEpoch}, or 0 if it is unknown. */
-  private long lastOwnerId;
-
-  /** The entry of the greatest epoch that the stream has received. */
-  private MetadataEntry latestEntry = MetadataEntry.NONE;
 
   /** {@code previous} is the log's last tail, which has ended. */
   LogTail(
@@ -50,10 +42,9 @@ final class LogTail implements RetainedSubscriber {
       @Nullable LogTail previous,
       PendingPages buffer,
       Consumer<Throwable> onEnd) {
+    lossDetector =
+        previous == null ? new LostRecordDetector() : previous.lossDetector.copyForRestart();
     if (previous != null) {
-      lastEpoch = previous.lastEpoch;
-      lastSequence = previous.lastSequence;
-      lastOwnerId = previous.lastOwnerId;
       deliveredRange = previous.deliveredRange;
     }
     this.storedCursor = storedCursor;
@@ -99,11 +90,6 @@ final class LogTail implements RetainedSubscriber {
     buffer.addBacklog(requireNonNull(subscription));
   }
 
-  /**
-   * R9: an epoch starts after every committed record of the earlier ones, and has one opener. R10:
-   * its entry is committed before its records, so the tail's first query, which follows every
-   * earlier delivery, returns that entry or a later one.
-   */
   @Override
   public @Nullable PuffinException findLossFailure(MetadataEntry entry) {
     long committedSequence = storedCursor.sequence() - 1;
@@ -112,42 +98,22 @@ final class LogTail implements RetainedSubscriber {
           "Consumer stopped, because its log has lost a committed record and assigns its sequence again: logName=%s sequence=%d. Drop the consumer and open it again, to receive all stored records."
               .formatted(logName, committedSequence));
     }
-    boolean isEntryLost = latestEntry.epoch() == 0 && entry.epoch() < lastEpoch;
-    latestEntry = entry.epoch() >= latestEntry.epoch() ? entry : latestEntry;
-    long ownerId = findOwnerId(entry, lastEpoch);
-    boolean isGrantedAgain = ownerId != 0 && lastOwnerId != 0 && ownerId != lastOwnerId;
-    boolean isLost =
-        entry.epoch() > lastEpoch
-            && (entry.epochStartSequence() <= lastSequence
-                || entry.history().ranges().stream()
-                    .anyMatch(range -> range.epoch() != lastEpoch && range.contains(lastSequence)));
-    return isLost || isGrantedAgain || isEntryLost
+    return lossDetector.detectLoss(entry)
         ? new ClosedException(
             "Consumer stopped, because its log has lost a delivered record and assigns its sequence again: logName=%s sequence=%d epoch=%d. Drop the consumer and open it again, to receive all stored records."
-                .formatted(logName, lastSequence, lastEpoch))
+                .formatted(logName, lossDetector.getLastSequence(), lossDetector.getLastEpoch()))
         : null;
-  }
-
-  /** Returns 0 if {@code entry} lists no segment of {@code epoch}, or one of format 1. */
-  private static long findOwnerId(MetadataEntry entry, long epoch) {
-    for (Segment segment : entry.segments()) {
-      if (segment.epoch() == epoch) {
-        return segment.ownerId();
-      }
-    }
-    return 0;
   }
 
   @Override
   public void onNext(List<LogRecord> records) {
     LogPage page = new LogPage(logName, records);
     long epoch = records.get(records.size() - 1).epoch();
-    lastOwnerId = epoch == lastEpoch ? lastOwnerId : findOwnerId(latestEntry, epoch);
     LogRecord first = records.get(records.get(0).epoch() == epoch ? 0 : records.size() - 1);
-    long startSequence = epoch == lastEpoch ? deliveredRange.startSequence() : first.sequence();
+    long startSequence =
+        epoch == lossDetector.getLastEpoch() ? deliveredRange.startSequence() : first.sequence();
     deliveredRange = new EpochHistory.Range(epoch, startSequence, page.getEndSequence());
-    lastEpoch = epoch;
-    lastSequence = page.getEndSequence() - 1;
+    lossDetector.setLastRecord(records.get(records.size() - 1));
     nextSequence = page.getEndSequence();
     buffer.addPage(requireNonNull(subscription), page);
   }

@@ -11,9 +11,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R22: restarts the tails of consumers when an operator gives up a disk. If that loses a metadata
- * entry, the next one reuses its position, so a subscription would never receive it. An unnecessary
- * restart only repeats a query. Not thread-safe.
+ * R22: restarts tails when an operator gives up a disk. If that loses a metadata entry, the next
+ * one reuses its position, so a subscription would never receive it. An unnecessary restart only
+ * repeats a query. Not thread-safe.
  */
 final class GivenUpDiskWatcher implements Watcher {
   private final ClusterView cluster;

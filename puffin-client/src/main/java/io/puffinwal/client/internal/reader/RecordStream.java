@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.reader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.TruncatedException;
@@ -43,7 +44,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   private final Scope scope = new Scope(this::signalEnd);
   private final ArrayDeque<ReadyPage> readyPages = new ArrayDeque<>();
   private final PagePrefetcher prefetcher;
-  private final @Nullable TailFollower follower;
+  private @Nullable TailFollower follower;
   private final @Nullable RetainedSubscriber retainedSubscriber;
   private final AtomicLong demand = new AtomicLong();
   private volatile boolean isCancelled;
@@ -65,6 +66,11 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
    * tombstone has expired never does.
    */
   private boolean isStalled;
+
+  /** Tracks every stream, but ends only a tail that has restarted. A consumer has its own. */
+  private LostRecordDetector lossDetector = new LostRecordDetector();
+
+  private boolean hasRestarted;
 
   RecordStream(
       CallDispatcher dispatcher,
@@ -211,14 +217,25 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   }
 
   /**
-   * Ends a consumer's stream if its metadata log is in {@code partitions}, because they may have
-   * lost the view's entry. The consumer starts another stream, which queries the log.
+   * Discards a tail's view if its metadata log is in {@code partitions}, because they may have lost
+   * the view's entry. A consumer starts another stream, and any other tail queries the log again.
    */
   void restartIfInPartitions(BitSet partitions) {
-    if (retainedSubscriber != null
-        && partitions.get(service.getCluster().getState().getMetadataLogId(name).partition())) {
-      fail(new UnavailableException("An operator has given up a disk: logName=" + name));
+    if (follower == null
+        || scope.isEnded()
+        || !partitions.get(service.getCluster().getState().getMetadataLogId(name).partition())) {
+      return;
     }
+    if (retainedSubscriber != null) {
+      fail(new UnavailableException("An operator has given up a disk: logName=" + name));
+      return;
+    }
+    stopRequests();
+    follower = new TailFollower(service, name, scope, this);
+    view = null;
+    lossDetector = lossDetector.copyForRestart();
+    hasRestarted = true;
+    refreshView();
   }
 
   /** Finds out why records that the view lists are gone. */
@@ -314,6 +331,9 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   void addRecords(List<LogRecord> records, PageCharge charge) {
     isStalled = false;
     nextSequence += records.size();
+    if (!records.isEmpty()) {
+      lossDetector.setLastRecord(records.get(records.size() - 1));
+    }
     readyPages.add(new ReadyPage(records, charge));
   }
 
@@ -382,14 +402,24 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     }
   }
 
-  /** A consumer would otherwise skip the records that replace the lost ones. */
+  /** A tail would otherwise skip the records that replace the lost ones. */
   private boolean failIfRecordIsLost(LogView newView) {
     PuffinException failure =
-        retainedSubscriber == null ? null : retainedSubscriber.findLossFailure(newView.entry());
+        retainedSubscriber == null
+            ? findLossFailure(newView)
+            : retainedSubscriber.findLossFailure(newView.entry());
     if (failure != null) {
       fail(failure);
     }
     return failure != null;
+  }
+
+  private @Nullable PuffinException findLossFailure(LogView newView) {
+    return lossDetector.detectLoss(newView.entry()) && hasRestarted && !newView.isDeleted()
+        ? new ClosedException(
+            "Tail stopped, because its log has lost a delivered record and assigns its sequence again: logName=%s sequence=%d epoch=%d. Replay the log to rebuild the state."
+                .formatted(name, lossDetector.getLastSequence(), lossDetector.getLastEpoch()))
+        : null;
   }
 
   private void handleQueryResult(LogView result) {
@@ -426,6 +456,10 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     service.removeStream(this);
     readyPages.forEach(page -> page.charge.release());
     readyPages.clear();
+    stopRequests();
+  }
+
+  private void stopRequests() {
     prefetcher.reset();
     if (runningQuery != null) {
       runningQuery.end();
