@@ -256,7 +256,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [cursors-after-a-fork](cursors-after-a-fork.md) | 2027-01-09 | Giving up a history gives every consumer a new id | Holds |
 | [cursors-beyond-the-end](cursors-beyond-the-end.md) | 2027-01-09 | An open resets a consumer whose cursor exceeds the settled end | Holds; three cases are open without tags |
 | [cursor-epoch-tags](cursor-epoch-tags.md) | 2027-01-10 | From level 5 on, a cursor has a tag of its last record's epoch | Holds; a repeated epoch is open |
-| [consumer-in-repeated-epoch](consumer-in-repeated-epoch.md) | 2027-01-09 | A running consumer detects an epoch with two openers, and queries its logs after `trust-disks` | Holds |
+| [consumer-in-repeated-epoch](consumer-in-repeated-epoch.md) | 2027-01-09 | A running consumer detects an epoch with two openers. Consumers, tails and standbys query their logs after `trust-disks` | Holds |
 | [cursors-after-a-lossless-fork](cursors-after-a-lossless-fork.md) | 2027-01-09 | A fork resets cursors only if a partition may have joins in several histories | Holds; one case is open |
 | [unverified-consumer-reset](unverified-consumer-reset.md) | 2027-01-09 | A node resets a consumer only after quorum reads show its cursor beyond the end | Holds |
 | [ambiguous-segments](ambiguous-segments.md) | 2027-01-09 | After an accepted fork, joins compare the records of 0.2.0 | Holds |

@@ -17,7 +17,19 @@ below that of its last record, or another opener. Otherwise it continues, as it 
 
 **Tests.** `runningConsumerFailsInARepeatedEpoch`, `runningConsumerFailsInAnEarlierEpoch` and `runningConsumerContinuesAfterALostOpenWithoutRecords` fail without it. `runningConsumerContinuesAfterATrueStatement` and `GivenUpDiskWatcherTest` cover its other cases.
 
-**Cost.** After a `trust-disks`, or a rebuild that gives up a disk, each running instance queries its logs again. `tailRecords` has none of these checks.
+**Cost.** After a `trust-disks`, or a rebuild that gives up a disk, each running instance queries its logs again.
 
 **Failed attempt.** A query that starts after a delivery must return that record's epoch or a later one. That check never ran, because a tail resubscribes after a node's restart without a query. It was removed.
 A query at each resubscription would add one per tailed log to every node failure, and could still precede the loss.
+
+## Tails and standbys
+
+**How it showed.** A developer (a model) suspected from the code that `tailRecords` had the same stall, and another reproduced it. A standby also completed its takeover with the lost record in its state.
+
+**Cause.** The watcher restarted only the streams of consumers, and only they had the checks.
+
+**Fix.** Any other tail now discards its view and subscriptions, and queries the log again. From then on it applies the consumer's checks, which moved to `LostRecordDetector`, and fails with `ClosedException`. A standby fails with its tail.
+
+**Tests.** `tailFailsAfterALostEpoch`, `standbyFailsAfterALostEpoch` and `tailContinuesAfterALostOpenWithoutRecords` fail without it. `tailContinuesAfterATrueStatement` covers the other case.
+
+**Cost.** One query per tail after a disk is given up, during which it delivers nothing. The checks start only once the client has received that cluster state.

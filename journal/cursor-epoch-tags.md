@@ -30,7 +30,7 @@ An instance fails with `ClosedException` if the log's entry assigns the cursor's
 These cursors depend on the opener's check alone:
 
 - Those without a tag: commits below level 5, of another instance's pages, of an epoch before the instance's latest, or from sequence 2^47 on. No tag can be stored while nodes of 0.3.0 run, because they would release no records.
-- Those whose replacement has the same tag, as in an epoch that is granted twice, or whose epoch's range is archived or forgotten.
+- Those whose replacement has the same tag, as in an epoch that is granted twice, or whose epoch's range is forgotten, or in an archive that does not contain the cursor's next record. `taggedCursorInAnArchivedEpochStopsTheNextInstance` and `taggedCursorInAForgottenEpochStopsTheNextInstance` are expected to fail.
 
 The three earlier tests now run without tags and are still expected to fail, as is `taggedCommitInARepeatedEpochStopsTheNextInstance`.
 

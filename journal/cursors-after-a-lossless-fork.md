@@ -21,7 +21,7 @@ The second condition is necessary, because two histories assign the same ids. A 
 If a join reached only two disks and one of them is then rolled back, the states do not prove that the other history has no join there. They look like those of two rolled-back disks that have joined again under the same ids.
 The rebuild then resets the cursors, because a repeated record is safer than a skipped one. So does any accepted fork before the consumers of 0.2.0 are migrated. A proof would need each partition's last join in the lineage, which is a new format.
 
-`forkWhoseJoinIsLeftOnOneDiskKeepsTheCursors` is expected to fail.
+`forkWhoseJoinIsLeftOnOneDiskKeepsTheCursors` and `forkBeforeTheConsumerMigrationKeepsTheCursors` are expected to fail.
 
 ## Tests
 
