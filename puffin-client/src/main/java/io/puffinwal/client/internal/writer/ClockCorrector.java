@@ -93,7 +93,7 @@ final class ClockCorrector implements Watcher {
       return;
     }
     logs.forEach(log -> log.getQueue().correctClock(estimate.clock()));
-    context.referenceClock().recordEstimate(estimate);
+    context.referenceClock().recordEstimate(estimate.clock());
     backoff.resetDelay();
     scheduleQuery(PERIOD);
     releaseAppends();

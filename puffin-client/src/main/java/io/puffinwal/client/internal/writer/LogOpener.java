@@ -331,7 +331,9 @@ final class LogOpener {
           ClockEstimate.computeEstimate(context, startNanos, grants, route.getQuorumSize());
       Consumer<ClockEstimate> onEstimate =
           result -> {
-            context.referenceClock().recordEstimate(result);
+            if (result.isConclusive()) {
+              context.referenceClock().recordEstimate(result.clock());
+            }
             recoverLog(grants, result.clock());
           };
       Instant referenceTime = context.referenceClock().findCurrentTime();

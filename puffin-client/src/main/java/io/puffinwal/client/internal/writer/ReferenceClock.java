@@ -21,11 +21,9 @@ final class ReferenceClock {
     this.steadyClock = steadyClock;
   }
 
-  /** Ignores {@code estimate} unless it is conclusive. */
-  void recordEstimate(ClockEstimate estimate) {
-    if (estimate.isConclusive()) {
-      clock = estimate.clock();
-    }
+  /** {@code estimate} must be conclusive. */
+  void recordEstimate(LogClock estimate) {
+    clock = estimate;
   }
 
   /** Returns the recorded estimate if it is later than {@code other}, else {@code other}. */
