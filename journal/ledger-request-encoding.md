@@ -14,6 +14,8 @@ The reader replaced malformed bytes, the mistake of [non-utf8-arguments](non-utf
 
 A line that is not UTF-8 gets `ERROR`, and later lines are served. The output is UTF-8. The two other readers that replace bytes read only what the benchmark itself has written.
 
+A reviewer (a model) then found that a request also lost a trailing Unicode space, so `own` could fence another shard. Only the separators of its words are now removed.
+
 ## Test
 
 `LedgerEncodingTest`.

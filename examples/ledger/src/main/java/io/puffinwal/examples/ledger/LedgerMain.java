@@ -85,7 +85,8 @@ public final class LedgerMain {
   }
 
   private void serveRequest(byte[] line) throws IOException {
-    String request = new String(line, UTF_8).strip();
+    // String.strip would also remove a Unicode space that ends a shard's name.
+    String request = new String(line, UTF_8).replaceAll("^\\s+|\\s+\\z", "");
     if (request.isEmpty()) {
       return;
     }

@@ -33,6 +33,14 @@ class LedgerEncodingTest {
     assertThat(readAnswers(request.getBytes(UTF_8))).containsExactly(request + " -> ABSENT");
   }
 
+  @Test
+  void keepsAUnicodeSpaceAtTheEndOfAShardName() throws IOException {
+    assertThat(readAnswers(" release ledger/x\u3000 \r\n".getBytes(UTF_8)))
+        .singleElement()
+        .asString()
+        .endsWith("first send: own ledger/x\u3000");
+  }
+
   private static List<String> readAnswers(byte[] input) throws IOException {
     try (var silentServer = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"))) {
       ProcessBuilder builder =
