@@ -34,7 +34,7 @@ Test: `FullMajorityScenarioTest.queryCompletesAfterRelaysOfRecordsThatAQuorumWit
 and it accepted a relay that C refused. Each node keeps its own bound, but a writer of 0.3.0 can commit their sum, and repair copies the rest to a node that is only at a log's limit.
 
 B cannot tell such a record from one that C has accepted with space. Counting skipped or repaired records would put every full node beside a healthy quorum at its bound, so it was not built.
-`relaysStopAfterOneMaximumWindowIfOneIsLost` is expected to fail. The other tests of that class now run a writer with the old handshake, and no generation starts during their first window. They pass in 60 of 60 seeds.
+`relaysStopAfterOneMaximumWindowIfOneIsLost` is expected to fail. The other tests of that class now run the writer and the nodes with the old handshake. A new generation in their first window triggers the same bug, in 4 of 40 seeds, though not in the two that they use. Longer generations hid that, and a reviewer (a model) had that change undone.
 
 ## Cost
 

@@ -38,12 +38,10 @@ class RelayLimitScenarioTest extends Scenario {
 
   @BeforeEach
   void startLimitedLog() {
-    // A node refuses relays while it is ahead in the tombstone generation, so the first new
-    // generation follows the first window.
     cluster =
         new SimulatedCluster(
             scheduler,
-            createLargeSettings(1).withTombstoneGenerationInterval(Duration.ofSeconds(30)),
+            createLargeSettings(1),
             NodeOverrides.NONE,
             new Installations(new RandomSource(0), 1, Duration.ZERO));
     network = cluster.getNetwork();
