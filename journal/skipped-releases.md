@@ -8,7 +8,10 @@ HANDOVER-2 still held, because every open fences, but 0.3.0 requested every rele
 **Cause.** After the first failure all takeovers started their timeouts at once, while their releases shared one thread.
 
 **Fix.** The first failure still starts all turns, but a takeover again starts in the task that requests its release. `LateReleaseQueue` starts one such task at a time while the latest release has failed, and 16 after a success.
-The waiting takeovers start together only once the owner is presumed dead: after three consecutive failures, or when a release from that queue times out or outlasts its failed takeover. The last two conditions keep a blocked call from stalling the queue.
+The waiting takeovers start together only once the owner is presumed dead: after three consecutive failures, or when a release from that queue times out, which keeps a blocked call from stalling the queue.
+
+**The first fix was incomplete,** as another independent tester (a model) found. It also presumed the owner dead when a takeover failed during its release, so one closed standby left 509 of 1,200 releases. Such a call now only gives the queue one more permit.
+Waiting for that release's timeout instead would not do, because its timer ends with the client. The test is `requestsEveryReleaseAlthoughAStandbyClosesDuringItsOwn`.
 
 **Tests.** `HandoverTest.requestsEveryReleaseOfAnOwnerThatAnswersAfterOneFailure` got 10 of 127 releases without the fix. `takesOverEveryLogIfAReleaseBlocksAfterOneFailure` covers the blocked queue.
 

@@ -128,10 +128,22 @@ class HandoverTest {
   @Test
   @Tag("slow")
   void requestsEveryReleaseOfAnOwnerThatAnswersAfterOneFailure() {
+    assertThat(countReleasedTakeovers(/* closingCallIndex= */ -1)).isEqualTo(127);
+  }
+
+  @Test
+  @Tag("slow")
+  void requestsEveryReleaseAlthoughAStandbyClosesDuringItsOwn() {
+    assertThat(countReleasedTakeovers(/* closingCallIndex= */ 20)).isEqualTo(126);
+  }
+
+  /** The first release fails, and the call at {@code closingCallIndex} closes its standby. */
+  private long countReleasedTakeovers(int closingCallIndex) {
     // With calls of 3 s, the 128 releases take 24 s on 16 threads, and their timeout is 15 s.
     List<String> names = IntStream.range(0, 128).mapToObj(index -> "ledger/" + index).toList();
     names.stream().map(client::openWriter).toList().forEach(CompletableFuture::join);
     var requestCount = new AtomicInteger();
+    var closedIndex = new AtomicInteger(-1);
     List<String> releasedNames = new CopyOnWriteArrayList<>();
     try (PuffinClient successor =
         PuffinClient.createBuilder(cluster.getEndpoints())
@@ -140,26 +152,41 @@ class HandoverTest {
             .build()) {
       List<LogStandby> standbys =
           names.stream().map(name -> successor.openStandby(name, 0, records::addAll)).toList();
+      List<CompletableFuture<LogWriter>> takeovers =
+          successor.handOverLogs(
+              standbys,
+              name -> {
+                int callIndex = requestCount.getAndIncrement();
+                if (callIndex == 0) {
+                  throw new IllegalStateException("The first release fails.");
+                }
+                if (callIndex == closingCallIndex) {
+                  closedIndex.set(names.indexOf(name));
+                  standbys.get(closedIndex.get()).close();
+                }
+                new CompletableFuture<>().completeOnTimeout(true, 3, TimeUnit.SECONDS).join();
+                releasedNames.add(name);
+                return CompletableFuture.completedFuture(true);
+              });
       List<CompletableFuture<Boolean>> releasedFlags =
-          successor
-              .handOverLogs(
-                  standbys,
-                  name -> {
-                    if (requestCount.getAndIncrement() == 0) {
-                      throw new IllegalStateException("The first release fails.");
-                    }
-                    new CompletableFuture<>().completeOnTimeout(true, 3, TimeUnit.SECONDS).join();
-                    releasedNames.add(name);
-                    return CompletableFuture.completedFuture(true);
-                  })
-              .stream()
+          takeovers.stream()
               .map(
                   takeover ->
                       takeover.thenApply(writer -> releasedNames.contains(writer.getName())))
               .toList();
 
-      assertThat(releasedFlags.stream().filter(CompletableFuture::join).count())
-          .isEqualTo(names.size() - 1);
+      return IntStream.range(0, names.size())
+          .filter(
+              index ->
+                  releasedFlags
+                      .get(index)
+                      .exceptionally(
+                          failure -> {
+                            assertThat(index).as("%s", failure).isEqualTo(closedIndex.get());
+                            return false;
+                          })
+                      .join())
+          .count();
     }
   }
 

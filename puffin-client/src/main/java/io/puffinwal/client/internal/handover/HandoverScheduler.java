@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Paces one call of {@code handOverLogs}. Thread-safe. */
@@ -90,12 +91,8 @@ public final class HandoverScheduler {
     var taskStart = new CompletableFuture<PendingRelease>();
     CompletableFuture<LogWriter> takeover = taskStart.thenCompose(standby::takeOverLog);
     // A call that outlasts its release or its takeover may block lateReleases for ever.
-    Runnable checkResponse =
-        () -> {
-          if (isLate && releaseRequest.isDone() && !response.isDone()) {
-            signalEvent(ownerLoss);
-          }
-        };
+    BooleanSupplier isLateCallPending =
+        () -> isLate && releaseRequest.isDone() && !response.isDone();
     var unused =
         release.thenAccept(
             isReleased -> {
@@ -105,7 +102,9 @@ public final class HandoverScheduler {
               }
               if (!isReleased) {
                 signalEvent(firstFailure);
-                checkResponse.run();
+                if (isLateCallPending.getAsBoolean()) {
+                  signalEvent(ownerLoss);
+                }
               }
             });
     Executor queue = executor;
@@ -115,8 +114,9 @@ public final class HandoverScheduler {
       var unusedResult =
           takeover.whenComplete(
               (writer, failure) -> {
-                if (failure != null) {
-                  checkResponse.run();
+                // A standby's own failure says nothing about the owner.
+                if (failure != null && isLateCallPending.getAsBoolean()) {
+                  lateReleases.addPermitUntil(response);
                 }
               });
     }

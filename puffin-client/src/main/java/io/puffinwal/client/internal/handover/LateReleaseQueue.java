@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.handover;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class LateReleaseQueue implements Executor {
   // Guarded by this.
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private int runningCount;
+  private int extraPermitCount;
   private int consecutiveFailureCount;
 
   LateReleaseQueue(Executor executor, int maxRunningCount) {
@@ -32,6 +34,17 @@ final class LateReleaseQueue implements Executor {
   synchronized int recordResult(boolean isReleased) {
     consecutiveFailureCount = isReleased ? 0 : consecutiveFailureCount + 1;
     return consecutiveFailureCount;
+  }
+
+  /** Lets one more task run until {@code end} completes, in place of one that may be blocked. */
+  void addPermitUntil(CompletionStage<?> end) {
+    changeExtraPermitCount(1);
+    end.whenComplete((result, failure) -> changeExtraPermitCount(-1));
+    dispatchTasks();
+  }
+
+  private synchronized void changeExtraPermitCount(int delta) {
+    extraPermitCount += delta;
   }
 
   @Override
@@ -54,7 +67,8 @@ final class LateReleaseQueue implements Executor {
   }
 
   private synchronized @Nullable Runnable pollTask() {
-    if (tasks.isEmpty() || runningCount >= (consecutiveFailureCount > 0 ? 1 : maxRunningCount)) {
+    int permitCount = (consecutiveFailureCount > 0 ? 1 : maxRunningCount) + extraPermitCount;
+    if (tasks.isEmpty() || runningCount >= permitCount) {
       return null;
     }
     runningCount++;
