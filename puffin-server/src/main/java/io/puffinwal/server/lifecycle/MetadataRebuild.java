@@ -267,10 +267,7 @@ public final class MetadataRebuild {
       return completion;
     }
     ClusterState state = getPlan().state();
-    if (!getPlan().nodeIdsByRivalHistory().isEmpty()
-        && RivalJoins.hasDisputedPartition(
-            getPlan().heads().stream().map(StoredClusterState::state).toList(),
-            getPlan().nodeIdsByRivalHistory())) {
+    if (!getPlan().nodeIdsByRivalHistory().isEmpty()) {
       state = state.withConsumers(state.consumers().resetCursors(state.version()));
     }
     StoredClusterState.createRebuilt(

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogConsumer;
+import io.puffinwal.client.LogPage;
+import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
@@ -16,7 +18,9 @@ import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -58,6 +62,50 @@ class AcceptedForkTest extends RebuildFixture {
     assertThat(listPayloads(pollPages(openConsumer(name)))).contains("after-fork");
   }
 
+  /**
+   * All disks are rolled back, and the second history assigns the member ids of the first again.
+   * One disk of partition 0 returns with the first history's cursor, which is below the log's end.
+   */
+  @Test
+  void consumerSkipsNoRecordWhenMemberIdsHideRivalJoins() {
+    startCluster(1, 2);
+    String name = findLog(0);
+    List<String> metadataNodeIds = listNodeIds(0);
+    LogWriter writer = openInPartition(createClient(), 1, name);
+    commitAllRecords(name);
+    cluster.runFor(SETTLING_DURATION);
+    var backup = cluster.metadata.copyValues();
+    var snapshotsByDisk = new LinkedHashMap<MemoryDisk, MemoryDisk.Snapshot>();
+    for (String nodeId : nodeIds) {
+      MemoryDisk disk = cluster.getNode(nodeId).getDisk();
+      snapshotsByDisk.put(disk, disk.createSnapshot());
+    }
+    restartNodes(List.of(metadataNodeIds.getFirst()));
+    waitForResult(writer.appendRecord("first-history".getBytes(UTF_8)));
+    // A commit by another instance has no epoch tag, as below feature level 5.
+    List<LogPage> pages = pollPages(openConsumer(name));
+    waitForResult(openConsumer(name).commitPages(pages));
+    cluster.runFor(SETTLING_DURATION);
+    killNodes(nodeIds);
+    MemoryDisk cursorDisk = cluster.getNode(metadataNodeIds.getLast()).getDisk();
+    MemoryDisk.Snapshot firstHistorySnapshot = cursorDisk.createSnapshot();
+    snapshotsByDisk.forEach(MemoryDisk::restoreSnapshot);
+    cluster.machines.replaceMetadata(backup);
+    startNodes(nodeIds);
+    assertThat(appendInPartition(1, name, "second-history-1")).isEqualTo(1);
+    appendInPartition(1, name, "second-history-2");
+    killNodes(nodeIds);
+    cursorDisk.restoreSnapshot(firstHistorySnapshot);
+    cluster.machines.replaceMetadata(Map.of());
+    startNodes(nodeIds);
+
+    acceptFork();
+
+    cluster.waitUntilReady();
+    assertThat(listPayloads(pollPages(openConsumer(name))))
+        .endsWith("second-history-1", "second-history-2");
+  }
+
   @Test
   void forkWithJoinsInOnePartitionResetsTheCursors() {
     startCluster(1, 1);
@@ -71,6 +119,9 @@ class AcceptedForkTest extends RebuildFixture {
 
   /** Only crashes and a restore of ZooKeeper occur, which the fault model tolerates. */
   @Test
+  @ExpectedToFail(
+      value = "Every accepted fork resets the cursors, even if it loses no record",
+      withExceptions = AssertionError.class)
   void forkWithJoinsInSeparatePartitionsKeepsTheCursors() {
     startCluster(1, 2);
     commitAllRecords(findLog(0));
@@ -85,7 +136,7 @@ class AcceptedForkTest extends RebuildFixture {
   /** One disk is rolled back too, which the fault model also tolerates. */
   @Test
   @ExpectedToFail(
-      value = "No state proves that the other history has no join in that partition",
+      value = "Every accepted fork resets the cursors, and no state proves this one lossless",
       withExceptions = AssertionError.class)
   void forkWhoseJoinIsLeftOnOneDiskKeepsTheCursors() {
     startCluster(1, 2);
@@ -109,6 +160,7 @@ class AcceptedForkTest extends RebuildFixture {
 
   /**
    * The registry is marked as unmigrated after the rebuild, as if neither history had copied it.
+   * The consumer commits after the rebuild, so that only the migration can reset its cursor.
    */
   @Test
   @ExpectedToFail(
@@ -116,9 +168,9 @@ class AcceptedForkTest extends RebuildFixture {
       withExceptions = AssertionError.class)
   void forkBeforeTheConsumerMigrationKeepsTheCursors() {
     startCluster(1, 2);
-    commitAllRecords(findLog(0));
     joinInSeparatePartitions(this::restartNodes);
     acceptFork();
+    commitAllRecords(findLog(0));
 
     cluster.changeState(
         state ->
