@@ -23,7 +23,7 @@ A cursor is a number, and joins and repair take its maximum across histories. A 
 ## Fix (R26)
 
 A rebuild that accepts a fork, and a `trust-disks` that resolves a `CONFLICT`, replace the ids of all consumers. A running instance fails, and the next open starts each log at its first
-stored record. The cursors of 0.2.0 are not migrated after an accepted fork. A fork whose histories [joined in different partitions](cursors-after-a-lossless-fork.md), an ordinary rebuild and the other uses of `trust-disks` keep the cursors, because they lose nothing if the operator's statement is true.
+stored record. The cursors of 0.2.0 are not migrated after an accepted fork. An ordinary rebuild and the other uses of `trust-disks` keep the cursors, because they lose nothing if the operator's statement is true.
 
 ## Tests
 
@@ -33,4 +33,4 @@ A false statement about a missing node loses records without a fork. [The next o
 
 ## Cost
 
-After those two commands, consumers receive all stored records again, even if the histories turn out to have lost nothing.
+After those two commands, consumers receive all stored records again, even if the histories turn out to have [lost nothing](cursors-after-a-lossless-fork.md).

@@ -1,32 +1,45 @@
-# A fork within the fault model reset all cursors
+# A fork within the fault model resets all cursors
 
-2027-01-09. Found by a developer (a model), who compared the code with the promises of 0.3.0. The fix for [cursors-after-a-fork](cursors-after-a-fork.md) caused it. No release had it.
+2027-01-09. Open: one attempt failed and was reverted. Found by a developer (a model), who compared the code with the promises of 0.3.0. The fix for [cursors-after-a-fork](cursors-after-a-fork.md) caused it.
 
-## How it showed
+## How it shows
 
-The nodes of one partition restarted and joined. ZooKeeper was restored, and the nodes of another partition, which had been down, joined in the restored history. The rebuild needed `--accept-fork` and lost no record.
-It still reset every consumer, so the next open received committed records again. The fault model tolerates these faults, and CONSUMER promises that an open resumes at or after every acknowledged commit.
+The nodes of one partition restart and join. ZooKeeper is restored, and the nodes of another partition, which were down, join in the restored history. The rebuild needs `--accept-fork` and loses no record.
+It still resets every consumer, so the next open receives committed records again. The fault model tolerates these faults, and CONSUMER promises that an open resumes at or after every acknowledged commit.
 
 ## Cause
 
-The rebuild reset the cursors whenever several histories had joins of their own. Records are at risk only if they have joined in the same partition, which takes a rollback of most of its disks.
+The rebuild resets the cursors whenever several histories have joins of their own. Records are at risk only if they have joined in the same partition, which takes a rollback of most of its disks.
+The migration of the consumers of 0.2.0 also resets them after any accepted fork.
 
-## Fix (R26)
+## Failed attempt: compare member ids
 
-`RivalJoins` compares each partition's members. The cursors remain if, in every partition, all histories have the same member ids, or one history has the latest id in every zone and a quorum of its members still holds only that history.
-The second condition is necessary, because two histories assign the same ids. A resolved `CONFLICT` still resets all cursors.
+The rebuild kept the cursors if, in every partition, all histories had the same member ids, or one history had the latest id in every zone and a quorum of its members held only that history.
 
-## Still open
+On 2027-01-10 an independent tester (a model), consumer part, showed that a consumer then skipped stored, acknowledged records without an error or a `CONFLICT`: 45 and 90 records in two runs.
 
-If a join reached only two disks and one of them is then rolled back, the states do not prove that the other history has no join there. They look like those of two rolled-back disks that have joined again under the same ids.
-The rebuild then resets the cursors, because a repeated record is safer than a skipped one. So does any accepted fork before the consumers of 0.2.0 are migrated. A proof would need each partition's last join in the lineage, which is a new format.
+1. In the first history, a1 restarted, a writer appended sequences 5 to 19, and the consumer committed 20.
+2. All disks and ZooKeeper were restored from a snapshot. All nodes joined, and a new owner appended other records at 5 to 24.
+3. c1, which stored the cursors, started on its original disk, and the operator accepted the fork. The logs continued with the second history, and the cursor was 20.
 
-`forkWhoseJoinIsLeftOnOneDiskKeepsTheCursors` and `forkBeforeTheConsumerMigrationKeepsTheCursors` are expected to fail.
+Member ids are counters that both histories assign, so the second history appeared to include the joins of the first. Its quorum proved nothing, because those disks had made the first history's joins before their rollback.
+[The check at each open](cursors-beyond-the-end.md) missed it, because the log had grown past the cursor. [Epoch tags](cursor-epoch-tags.md) detect it only if the commit has a tag and the epochs differ.
+
+That trigger is beyond the fault model, but a skipped record is worse than a repeated one. The attempt was reverted, so every accepted fork resets the cursors. No release had it.
+A proof that a fork is lossless would need each partition's last join in the lineage, which is a new format.
 
 ## Tests
 
-`AcceptedForkTest.forkWithJoinsInSeparatePartitionsKeepsTheCursors`, `forkWithJoinsInOnePartitionResetsTheCursors` and `RivalJoinsTest`.
+All are in `AcceptedForkTest`.
+
+| Test | Result |
+|---|---|
+| `consumerSkipsNoRecordWhenMemberIdsHideRivalJoins` | Passes. With the attempt, the consumer skips a record |
+| `forkWithJoinsInOnePartitionResetsTheCursors` | Passes |
+| `forkWithJoinsInSeparatePartitionsKeepsTheCursors` | Expected to fail. It passed with the attempt |
+| `forkWhoseJoinIsLeftOnOneDiskKeepsTheCursors` | Expected to fail. It failed with the attempt too |
+| `forkBeforeTheConsumerMigrationKeepsTheCursors` | Expected to fail, because of the migration's reset alone |
 
 ## Cost
 
-Beyond the fault model, a partition can lose a whole history without evidence in the member ids. Only [the checks of each log](cursors-beyond-the-end.md) then protect a consumer.
+After a lossless fork, running consumers fail, and the next open delivers all stored records again.
