@@ -257,7 +257,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [cursors-beyond-the-end](cursors-beyond-the-end.md) | 2027-01-09 | An open resets a consumer whose cursor exceeds the settled end | Holds; three cases are open without tags |
 | [cursor-epoch-tags](cursor-epoch-tags.md) | 2027-01-10 | From level 5 on, a cursor has a tag of its last record's epoch | Holds; a repeated epoch is open |
 | [consumer-in-repeated-epoch](consumer-in-repeated-epoch.md) | 2027-01-09 | A running consumer detects an epoch with two openers. Consumers, tails and standbys query their logs after `trust-disks` | Holds |
-| [cursors-after-a-lossless-fork](cursors-after-a-lossless-fork.md) | 2027-01-09 | A fork resets cursors only if a partition may have joins in several histories | Holds; one case is open |
+| [cursors-after-a-lossless-fork](cursors-after-a-lossless-fork.md) | 2027-01-09 | Keeping cursors after a fork by comparing member ids made consumers skip records | Open; the attempt was reverted |
 | [unverified-consumer-reset](unverified-consumer-reset.md) | 2027-01-09 | A node resets a consumer only after quorum reads show its cursor beyond the end | Holds |
 | [ambiguous-segments](ambiguous-segments.md) | 2027-01-09 | After an accepted fork, joins compare the records of 0.2.0 | Holds |
 | [conflict-after-empty-takeovers](conflict-after-empty-takeovers.md) | 2027-01-09 | Epoch ranges and open segments reveal conflicts that segment lists hide | Holds |
