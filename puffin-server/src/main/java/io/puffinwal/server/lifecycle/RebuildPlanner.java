@@ -351,7 +351,7 @@ final class RebuildPlanner {
           NodeInfo node = copyByNodeId.containsKey(nodeId) ? merged : applyLatestStart(merged);
           boolean isGivenUp = hasRivalHistories || !(isProven || isReached(nodeId));
           // No process has the new incarnation, so one that is still running stops.
-          return (keepsIncarnation(node, isProven, isGivenUp)
+          return (keepsIncarnation(node, latest.featureLevel(), isProven, isGivenUp)
                   ? node
                   : node.withIncarnation(version - 1, node.address()))
               .raiseMinDiskIncarnation(
@@ -392,7 +392,8 @@ final class RebuildPlanner {
    * has used a later state, from which the rebuilt one does not descend. Throws {@link
    * ClusterOperationException} for a serving process that can keep no incarnation.
    */
-  private boolean keepsIncarnation(NodeInfo node, boolean isProven, boolean isGivenUp) {
+  private boolean keepsIncarnation(
+      NodeInfo node, int featureLevel, boolean isProven, boolean isGivenUp) {
     if (keepsServing(node.id()) || node.incarnation() == 0) {
       return true;
     }
@@ -403,7 +404,8 @@ final class RebuildPlanner {
             ? copy.stored.state().nodes().getOrDefault(node.id(), node).release()
             : node.release();
     int maxFeatureLevel = release.maxFeatureLevel();
-    if (maxFeatureLevel < Release.MIN_FEATURE_LEVEL
+    // A process checks featureLevel only at its start, so one that does not support it must exit.
+    if (maxFeatureLevel < Math.max(Release.MIN_FEATURE_LEVEL, featureLevel)
         || maxFeatureLevel >= Release.RELEASE_031_FEATURE_LEVEL) {
       return false;
     }

@@ -28,8 +28,7 @@ class RebuildPlannerTest {
 
   @Test
   void waitsForNodeThatAcceptsOutdatedStoreWhileAnotherIsUnreachable() {
-    ClusterState state =
-        ClusterStates.completeJoins(ClusterStates.createInitial(3, 1, 1), _ -> true);
+    ClusterState state = ClusterStates.completeJoins(createInitialState(1), _ -> true);
     StoredClusterState restored = StoredClusterState.createFirst(state);
     StoredClusterState lost = restored.createSuccessor(state.withTombstoneGeneration(1), 1);
     SortedMap<String, NodeCopy> copies = new TreeMap<>();
@@ -56,8 +55,7 @@ class RebuildPlannerTest {
   /** The standby a2 may have committed with b1, whose process started on a rolled-back disk. */
   @Test
   void refusesAForkWithoutAStandbyAlthoughAllOtherNodesServe() {
-    ClusterState state =
-        ClusterStates.completeJoins(ClusterStates.createInitial(3, 2, 1), _ -> true);
+    ClusterState state = ClusterStates.completeJoins(createInitialState(2), _ -> true);
     Membership base = state.getMembership(0);
     StoredClusterState first = StoredClusterState.createFirst(state);
     Membership withStandby = base.proposeSet(Map.of("a1", 0, "a2", 0, "b1", 1));
@@ -187,17 +185,44 @@ class RebuildPlannerTest {
     assertThat(rebuilt.getNode("c1").incarnation()).isEqualTo(rebuilt.version() - 1);
   }
 
-  /** Only the store has the restart of c1, which holds no partition and does not answer. */
+  /** Release 0.3.0 checks the feature level only at its start, so its process must exit. */
+  @Test
+  void endsIncarnationOfUnreachableNodeThatDoesNotSupportFeatureLevel() {
+    ClusterState rebuilt =
+        rebuildWithoutRestartedNode(
+            Release.CURRENT, RELEASE_030, Release.RELEASE_031_FEATURE_LEVEL);
+
+    assertThat(rebuilt.featureLevel()).isEqualTo(Release.RELEASE_031_FEATURE_LEVEL);
+    assertThat(rebuilt.getNode("c1").incarnation()).isEqualTo(rebuilt.version() - 1);
+  }
+
+  /** Returns a state of three zones and one partition, at the feature level of release 0.3.0. */
+  private static ClusterState createInitialState(int nodesPerZone) {
+    return ClusterStates.createInitial(3, nodesPerZone, 1)
+        .withFeatureLevel(RELEASE_030.maxFeatureLevel());
+  }
+
   private static ClusterState rebuildWithoutRestartedNode(
       Release previousRelease, Release runningRelease) {
-    ClusterState initial = ClusterStates.createInitial(3, 2, 1);
+    return rebuildWithoutRestartedNode(
+        previousRelease, runningRelease, RELEASE_030.maxFeatureLevel());
+  }
+
+  /**
+   * Only the store has the restart of c1, which holds no partition and does not answer. The history
+   * of the other nodes has {@code featureLevel}.
+   */
+  private static ClusterState rebuildWithoutRestartedNode(
+      Release previousRelease, Release runningRelease, int featureLevel) {
+    ClusterState initial = createInitialState(2);
     NodeInfo node = initial.getNode("c1").withIncarnation(INCARNATION).withRelease(previousRelease);
     ClusterState joined =
         ClusterStates.completeJoins(
             initial.withPartitions(List.of(initial.getMembership(0).removeVoter(2, "c2"))),
             _ -> true);
     StoredClusterState first = StoredClusterState.createFirst(joined.withNode(node));
-    ClusterState drained = joined.withNode(node.withMode(NodeInfo.Mode.DRAINING));
+    ClusterState drained =
+        joined.withNode(node.withMode(NodeInfo.Mode.DRAINING)).withFeatureLevel(featureLevel);
     StoredClusterState advanced = first.createSuccessor(drained, 1).createSuccessor(drained, 1);
     NodeInfo restartedNode =
         node.withIncarnation(INCARNATION + 1, RESTARTED_ADDRESS).withRelease(runningRelease);
@@ -214,7 +239,7 @@ class RebuildPlannerTest {
   /** Node c1 has restarted in a history of its own, which ranks below that of a1 and b1. */
   private static RebuildPlanner createPlannerAfterRestart(
       boolean hasJoins, Release previousRelease, Release runningRelease) {
-    ClusterState initial = ClusterStates.createInitial(3, 1, 1);
+    ClusterState initial = createInitialState(1);
     NodeInfo node = initial.getNode("c1").withIncarnation(INCARNATION).withRelease(previousRelease);
     ClusterState joining = initial.withNode(node);
     ClusterState joined = ClusterStates.completeJoins(joining, _ -> true);
@@ -233,7 +258,7 @@ class RebuildPlannerTest {
 
   /** Only the history of a1 has joins. */
   private static RebuildPlanner createPlannerAfterJoins(boolean hasThirdNodeForked) {
-    ClusterState joining = ClusterStates.createInitial(3, 1, 1);
+    ClusterState joining = createInitialState(1);
     joining =
         joining.withNode(
             joining.getNode("c1").withIncarnation(INCARNATION).withRelease(RELEASE_030));
@@ -250,7 +275,7 @@ class RebuildPlannerTest {
   }
 
   private static StoredClusterState rebuildForkOfRelease030(boolean hasRivalJoins) {
-    ClusterState joining = ClusterStates.createInitial(3, 1, 1);
+    ClusterState joining = createInitialState(1);
     joining =
         joining.withNode(
             joining.getNode("c1").withIncarnation(INCARNATION).withRelease(RELEASE_030));
@@ -270,8 +295,7 @@ class RebuildPlannerTest {
   }
 
   private static StoredClusterState rebuildWithoutThirdNode(Release release, boolean isForked) {
-    ClusterState state =
-        ClusterStates.completeJoins(ClusterStates.createInitial(3, 1, 1), _ -> true);
+    ClusterState state = ClusterStates.completeJoins(createInitialState(1), _ -> true);
     state = state.withNode(state.getNode("c1").withIncarnation(INCARNATION).withRelease(release));
     StoredClusterState first = StoredClusterState.createFirst(state);
     SortedMap<String, NodeCopy> copies = new TreeMap<>();
@@ -287,8 +311,7 @@ class RebuildPlannerTest {
 
   @Test
   void refusesPromiseThatNoVersionExceeds() {
-    StoredClusterState stored =
-        StoredClusterState.createFirst(ClusterStates.createInitial(3, 1, 1));
+    StoredClusterState stored = StoredClusterState.createFirst(createInitialState(1));
     SortedMap<String, NodeCopy> copies = new TreeMap<>();
     for (String nodeId : stored.state().nodes().keySet()) {
       copies.put(
