@@ -35,7 +35,8 @@ public final class PartitionPlanner {
 
   /**
    * Gives all partitions of evictable nodes to substitutes at once, and those of any node that is
-   * down or full if they have no quorum without it.
+   * down or full if they have no quorum without it. A full node also returns the partitions that it
+   * has not been able to copy.
    */
   public static ClusterState replaceUnhealthyNodes(
       ClusterState state, Map<String, NodeAssessment> assessments) {
@@ -47,6 +48,7 @@ public final class PartitionPlanner {
           for (ZonePlan.Node node : plan.listNodes()) {
             restoreQuorums(plan, node);
             evictNode(plan, node);
+            returnUncopiedPartitions(plan, node);
           }
         });
   }
@@ -244,6 +246,29 @@ public final class PartitionPlanner {
                 partition,
                 isImprovement.and(
                     target -> !assessment.isFull() || canRelieveFullNode(plan, target, partition)))
+            .ifPresent(target -> plan.movePartition(partition, target));
+      }
+    }
+  }
+
+  /**
+   * Moves each partition of a full {@code node} to a former voter that has more of its records. The
+   * eviction and share limits do not apply, because that node has carried this load before.
+   */
+  private static void returnUncopiedPartitions(ZonePlan plan, ZonePlan.Node node) {
+    if (!node.assessment.isFull()) {
+      return;
+    }
+    for (int partition : node.listPartitions()) {
+      if (!plan.getMember(partition).isVoter() || plan.canSpareVoter(partition)) {
+        plan.findCheapestNode(
+                partition,
+                target ->
+                    target.isAvailable()
+                        && !target.assessment.isInBackoff()
+                        && plan.holdsHistory(target, partition)
+                        && plan.storesMoreThanAssignee(target, partition)
+                        && canRelieveFullNode(plan, target, partition))
             .ifPresent(target -> plan.movePartition(partition, target));
       }
     }

@@ -257,6 +257,80 @@ class PartitionPlannerTest {
     assertThat(listPartitions(state, "a1")).containsExactly(partition);
   }
 
+  /** Node a1 needs three times an even share, and two full nodes exceed the eviction limit. */
+  @Test
+  void returnsPartitionsFromFullSubstitutesToRestartedNode() {
+    fillSubstitutesOfRestartedNode(/* storedPercent= */ 10);
+
+    replaceNodes();
+
+    assertThat(countPartitions("a1")).isEqualTo(3);
+  }
+
+  @Test
+  void keepsPartitionsOnFullSubstitutesThatHaveCopiedThem() {
+    fillSubstitutesOfRestartedNode(/* storedPercent= */ 5);
+
+    assertThat(PartitionPlanner.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
+  }
+
+  @Test
+  void keepsFullVotersWhileVoterOfAnotherZoneIsSuspect() {
+    fillSubstitutesOfRestartedNode(/* storedPercent= */ 10);
+    assessments.computeIfPresent("b1", (_, assessment) -> assessment.withIsSuspect(true));
+
+    assertThat(PartitionPlanner.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
+  }
+
+  @Test
+  void restoresQuorumsOfFullSubstitutesDespiteBackoff() {
+    fillSubstitutesOfRestartedNode(/* storedPercent= */ 10);
+    assessments.computeIfPresent(
+        "b1", (_, assessment) -> assessment.withCondition(Condition.DOWN).withIsSilent(true));
+    assessments.computeIfPresent("a1", (_, assessment) -> assessment.withIsInBackoff(true));
+
+    replaceNodes();
+
+    // These moves restore a quorum, so the backoff of a1 does not delay them.
+    assertThat(countPartitions("a1")).isEqualTo(3);
+  }
+
+  /**
+   * Moves the three partitions of a1 to a2 and a3, which become full with 5 bytes of each. Node a1
+   * restarts with {@code storedPercent} of its capacity in each partition.
+   */
+  private void fillSubstitutesOfRestartedNode(long storedPercent) {
+    createCluster(3, 1, 3);
+    List.of("a2", "a3").forEach(this::startNode);
+    setEvictable("a1", Condition.DOWN);
+    replaceNodes();
+    state = completeJoins(state, nodeId -> true);
+    assertThat(countPartitions("a1")).isZero();
+    setWriteRate("a1", 0);
+    setStoredPartitions("a1", List.of(0, 1, 2), storedPercent);
+    for (String nodeId : List.of("a2", "a3")) {
+      setStoredPartitions(nodeId, listPartitions(state, nodeId), 5);
+      assessments.computeIfPresent(
+          nodeId,
+          (_, assessment) ->
+              assessment
+                  .withCondition(Condition.FULL)
+                  .withHasFreeSpace(false)
+                  .withCapacityBytes(assessment.liveBytes()));
+    }
+  }
+
+  private void setStoredPartitions(String nodeId, List<Integer> partitions, long sizeBytes) {
+    var sizes =
+        partitions.stream()
+            .map(partition -> new NodeReport.PartitionSize(partition, sizeBytes))
+            .toList();
+    assessments.computeIfPresent(
+        nodeId,
+        (_, assessment) ->
+            assessment.withPartitionSizes(sizes).withLiveBytes(sizeBytes * sizes.size()));
+  }
+
   /** Each of a1's 16 partitions has 3% of a node's capacity. */
   @Test
   void drainsOnlyPartitionsThatFitOnReceiver() {
