@@ -251,6 +251,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [rebuild-ends-earlier-release](rebuild-ends-earlier-release.md) | 2027-01-09 | A node of 0.3.0 keeps its incarnation in a rebuild, or the rebuild waits for its restart | Holds |
 | [rebuild-ends-restarted-node](rebuild-ends-restarted-node.md) | 2027-01-09 | A rebuild waits for a node of 0.3.0 that has restarted in a fork | Holds |
 | [rebuild-ends-unreachable-node](rebuild-ends-unreachable-node.md) | 2027-01-10 | A rebuild uses the latest start of an unreachable node in any history | Holds |
+| [rebuild-keeps-unsupported-node](rebuild-keeps-unsupported-node.md) | 2027-01-10 | A rebuild ends a process that does not support the feature level | Holds |
 | [simulated-initialization](simulated-initialization.md) | 2027-01-09 | The simulated operator initializes again only on the advice of the rebuild command | Holds |
 | [stale-marks-stop-new-cluster](stale-marks-stop-new-cluster.md) | 2027-01-09 | `cluster init` resets the disk marks of an earlier cluster | Holds |
 | [cursors-after-a-fork](cursors-after-a-fork.md) | 2027-01-09 | Giving up a history gives every consumer a new id | Holds |
@@ -400,6 +401,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [rebalance-without-space](rebalance-without-space.md) | 2027-01-09 | A rebalance ends and names the nodes without space | Holds |
 | [small-node-blocks-rebalance](small-node-blocks-rebalance.md) | 2027-01-09 | Balancing skips a node on which no partition fits | Holds |
 | [small-nodes-block-drain](small-nodes-block-drain.md) | 2027-01-10 | The share limit of a drain excludes nodes without space | Holds |
+| [partitions-stay-on-full-substitutes](partitions-stay-on-full-substitutes.md) | 2027-01-10 | A full node returns uncopied partitions regardless of the eviction and share limits | Holds |
 | [waiting-cases](waiting-cases.md) | 2027-01-09 | Four windows are shorter; the remaining waits follow from the fault model | Holds |
 | [overloaded-substitutions](overloaded-substitutions.md) | 2027-01-09 | In a small simulation, substitutions under overload do not outlast it | Holds |
 | [full-clusters](full-clusters.md) | 2027-01-09 | Partitions move by their measured sizes | Holds |

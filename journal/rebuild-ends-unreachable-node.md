@@ -16,3 +16,4 @@ By reading, an unreachable node that ran 0.3.0 in both histories already had tha
 **Tests.** Both cases of `RebuildPlannerTest.keepsLatestStartOfUnreachableNodeOfRelease030` and `endsIncarnationOfUnreachableNodeThatWasUpgradedInAnotherHistory` fail without the fix. The tester's script passes with real processes of both releases.
 
 **Cost.** If an unreachable node of 0.3.0 has started in both histories, the greater incarnation represents it, and a process with the other exits with code 4. That needs a second, empty or restored disk. The append path is unchanged.
+The fix also [kept a node of 0.3.0 running at feature level 5](rebuild-keeps-unsupported-node.md).
