@@ -176,6 +176,28 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
     assertThat(isDone).isTrue();
   }
 
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "A takeover needs a copy of the tail, for which the only other voter has no heap",
+      withExceptions = AssertionError.class)
+  void takeoversCompleteAtTheBoundOfCopiesDuringAZoneOutage() {
+    startClusterWithLargerHeapInZoneA(
+        SessionLimits.EMBEDDED.withMaxReplicaBytes(
+            3L * SMALL_HEAP_REPLICA_COUNT / 2 * ReplicaLimit.HEAP_BYTES_PER_REPLICA));
+    expectsProgress = false;
+    startClient().tailRecords(log, 0);
+    isolateZone(ZONE_C);
+
+    for (int count = 0; count < 2 * SMALL_HEAP_REPLICA_COUNT; count++) {
+      Operation<SimulatedWriter> open = client.openWriter(log, 0);
+      waitUntil(open::isDone);
+      assertThat(open.isSuccessful()).as("takeover %d", count).isTrue();
+      sendRecords(open.getValue(), 1);
+      runMillis(2100);
+    }
+  }
+
   private void startClusterWithLargerHeapInZoneA() {
     startClusterWithLargerHeapInZoneA(SessionLimits.EMBEDDED);
   }

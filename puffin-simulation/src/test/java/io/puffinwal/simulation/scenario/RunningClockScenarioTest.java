@@ -206,6 +206,26 @@ class RunningClockScenarioTest extends DirectClientScenario {
     assertAppendHasCurrentTime();
   }
 
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "With no open log, the hold ends after 2 s without a query",
+      withExceptions = AssertionError.class)
+  void firstAppendAfterASuspensionInASlowFirstOpenHasTheCurrentTime() {
+    startWriter();
+    writer.close();
+    runMillis(500);
+    HeldMessages requests = holdMessages(matchType(MessageType.APPEND));
+    CompletableFuture<LogWriter> open = client.openWriter("second");
+    runMillis(100);
+    suspendProcess(Duration.ofSeconds(3));
+    runMillis(2_500);
+    requests.release();
+    writer = waitForResult(open);
+
+    assertAppendHasCurrentTime();
+  }
+
   /** Runs {@code clockFault} while the open waits for its requests of {@code delayedType}. */
   private void openSecondLog(MessageType delayedType, Runnable clockFault) {
     runMillis(500);

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class TombstoneExpiryScenarioTest extends Scenario {
@@ -145,6 +146,26 @@ class TombstoneExpiryScenarioTest extends Scenario {
 
     resumeQueries.run();
     waitUntil(() -> findReplica(getVoter(ZONE_A), append) == null);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "A stamp needs the answer of every voter, and probes keep this one a voter",
+      withExceptions = AssertionError.class)
+  void tombstoneExpiresWhileOneVoterAnswersNoGenerationQuery() {
+    startCluster(1);
+    AppendHistory append = commitRecords(openWriter(), 1).getFirst();
+    Runnable resumeQueries =
+        dropMessages(matchType(MessageType.GET_STATUS).and(matchReceiverZones(ZONE_B)));
+
+    takeOverAndTruncate(startClient());
+    // Twelve tombstone generations.
+    runMillis(120_000);
+    boolean isExpired = findReplica(getVoter(ZONE_A), append) == null;
+    resumeQueries.run();
+
+    assertThat(isExpired).isTrue();
   }
 
   /** As with a wrong MTU, handshakes and pings pass until a connection carries a large message. */

@@ -22,6 +22,7 @@ import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ResetConsumers;
 import io.puffinwal.protocol.message.Result;
@@ -40,8 +41,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -361,6 +365,38 @@ class GivenUpDiskTest extends RebuildFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The takeover stops the tail, whose new query alone detects the loss",
+      withExceptions = AssertionError.class)
+  void standbyFailsIfItsOpenPrecedesItsNewQuery() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    var isDropping = new AtomicBoolean();
+    PuffinClient client =
+        createInterceptedClient(
+            request -> isDropping.get() && request instanceof GetStatus ? null : request);
+    List<String> payloads = new ArrayList<>();
+    LogStandby standby =
+        client.openStandby(
+            name, 0, page -> page.forEach(item -> payloads.add(new String(item.payload(), UTF_8))));
+    LogConsumer consumer = openConsumer(name);
+    loseWrites(
+        0,
+        () -> {
+          openAndAppend(name, "lost");
+          pollPages(consumer);
+          cluster.waitUntil(() -> standby.getNextSequence() == 2, TIMEOUT);
+          isDropping.set(true);
+        });
+    openAndAppend(name, "replacement");
+
+    CompletableFuture<LogWriter> takeover = standby.takeOverLog();
+    cluster.waitUntil(takeover::isDone, TIMEOUT);
+
+    assertThat(takeover).as("takeover with payloads=%s", payloads).isCompletedExceptionally();
+  }
+
+  @Test
   void tailContinuesAfterALostOpenWithoutRecords() {
     startCluster(1, 1);
     String name = findLog(0);
@@ -533,23 +569,37 @@ class GivenUpDiskTest extends RebuildFixture {
 
   /** Returns a client whose {@link ResetConsumers} requests name no consumer. */
   private PuffinClient createClientWithoutResets() {
+    return createInterceptedClient(
+        request ->
+            request instanceof ResetConsumers reset
+                ? new ResetConsumers(reset.id(), List.of())
+                : request);
+  }
+
+  /** {@code interceptor} replaces each request, or returns null to drop it. */
+  private PuffinClient createInterceptedClient(Function<Message, @Nullable Message> interceptor) {
     SimulatedProcess process = cluster.createProcess("operator");
     Network network = cluster.createNetwork(process);
     return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
         .build(
             process,
             (address, trafficClass, listener) ->
-                removeResets(network.connect(address, trafficClass, listener)));
+                interceptRequests(network.connect(address, trafficClass, listener), interceptor));
   }
 
-  private static Connection removeResets(Connection connection) {
+  private static Connection interceptRequests(
+      Connection connection, Function<Message, @Nullable Message> interceptor) {
     return (Connection)
         Proxy.newProxyInstance(
             Connection.class.getClassLoader(),
             new Class<?>[] {Connection.class},
             (_, method, arguments) -> {
-              if (method.getName().equals("send") && arguments[1] instanceof ResetConsumers reset) {
-                arguments[1] = new ResetConsumers(reset.id(), List.of());
+              if (method.getName().equals("send") && arguments[1] instanceof Message request) {
+                Message replacement = interceptor.apply(request);
+                if (replacement == null) {
+                  return null;
+                }
+                arguments[1] = replacement;
               }
               return method.invoke(connection, arguments);
             });
