@@ -206,11 +206,7 @@ class RunningClockScenarioTest extends DirectClientScenario {
     assertAppendHasCurrentTime();
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "With no open log, the hold ends after 2 s without a query",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(2)
   void firstAppendAfterASuspensionInASlowFirstOpenHasTheCurrentTime() {
     startWriter();
     writer.close();
@@ -224,6 +220,22 @@ class RunningClockScenarioTest extends DirectClientScenario {
     writer = waitForResult(open);
 
     assertAppendHasCurrentTime();
+  }
+
+  @RepeatedTest(2)
+  void appendCommitsWithoutAnEstimateAfterAClockStepWithNoOpenLog() {
+    startWriter();
+    writer.close();
+    runMillis(500);
+    dropMessages(matchType(MessageType.GET_STATUS));
+    process.shiftWallClock(Duration.ofHours(1));
+    runMillis(5_000);
+
+    CompletableFuture<Long> append =
+        waitForResult(client.openWriter("second")).appendRecord(new byte[1]);
+    runMillis(2_500);
+
+    assertThat(append).isCompletedWithValue(0L);
   }
 
   /** Runs {@code clockFault} while the open waits for its requests of {@code delayedType}. */

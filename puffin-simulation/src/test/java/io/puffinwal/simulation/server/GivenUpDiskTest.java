@@ -391,9 +391,11 @@ class GivenUpDiskTest extends RebuildFixture {
     openAndAppend(name, "replacement");
 
     CompletableFuture<LogWriter> takeover = standby.takeOverLog();
-    cluster.waitUntil(takeover::isDone, TIMEOUT);
+    cluster.runFor(Duration.ofSeconds(1));
+    isDropping.set(false);
 
-    assertThat(takeover).as("takeover with payloads=%s", payloads).isCompletedExceptionally();
+    assertThatThrownBy(() -> waitForResult(takeover), "takeover with payloads=%s", payloads)
+        .hasMessageContaining("lost a delivered record");
   }
 
   @Test
