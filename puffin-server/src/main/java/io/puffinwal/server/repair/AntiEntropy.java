@@ -26,8 +26,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * R19: finds and repairs the differences between this node's replicas and those of the other
@@ -35,7 +33,6 @@ import org.slf4j.LoggerFactory;
  * and a healthy one none of its own. See journal/digests.md. Not thread-safe.
  */
 final class AntiEntropy {
-  private static final Logger LOGGER = LoggerFactory.getLogger(AntiEntropy.class);
 
   private final NodeContext context;
   private final OrphanCollector orphanCollector;
@@ -189,14 +186,14 @@ final class AntiEntropy {
     Partition partition = table.getPartition(request.partition());
     table.raiseTombstoneGeneration(request.tombstoneGeneration());
     List<QuorumLogId> deletedIds = new ArrayList<>();
-    String heapRefusal = null;
+    boolean isHeapFull = false;
     if (partition.isVoter()) {
       ClusterState state = context.cluster().getState();
       var droppedCursors = new DroppedCursors(state, state.consumers().droppedIds());
       for (ReplicaSummary peer : request.replicas()) {
         Replica replica = table.findReplica(peer.id());
         if (replica == null && !peer.state().isDeleted() && table.getLimit().refusesCopies()) {
-          heapRefusal = table.getLimit().findCopyRefusal();
+          isHeapFull = true;
         } else if (replica == null && peer.id().isMetadataLog()) {
           table.loadState(peer.id(), () -> applyPeerMetadataLog(partition, peer, droppedCursors));
         } else if (replica != null && replica.getState().isDeleted()) {
@@ -212,10 +209,10 @@ final class AntiEntropy {
         }
       }
     }
-    if (heapRefusal != null) {
-      LOGGER.warn(heapRefusal);
+    if (isHeapFull) {
+      table.getLimit().logCopyRefusal();
     }
-    Result result = heapRefusal == null ? Result.OK : Result.FULL;
+    Result result = isHeapFull ? Result.FULL : Result.OK;
     SynchronizeResponse response =
         new SynchronizeResponse(
             partition.isServing() ? result : Result.NOT_VOTER,

@@ -49,6 +49,9 @@ public final class ReplicaLimit {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLimit.class);
 
+  private static final String COPY_PROBLEM =
+      "Joins and repair wait, because they would add too many replicas";
+
   /** A log that is truncated as it is written has fewer segments. */
   private static final int LONG_LOG_SEGMENT_COUNT = 16;
 
@@ -183,9 +186,14 @@ public final class ReplicaLimit {
 
   /** Returns the cause of {@link #refusesCopies}, or null. */
   public @Nullable String findCopyRefusal() {
-    return refusesCopies()
-        ? describeLimit("Joins and repair wait, because they would add too many replicas")
-        : null;
+    return refusesCopies() ? describeLimit(COPY_PROBLEM) : null;
+  }
+
+  /** Logs the cause of {@link #refusesCopies}, at most once per tombstone generation. */
+  public void logCopyRefusal() {
+    if (tryStartWarning(COPY_PROBLEM)) {
+      LOGGER.warn(describeLimit(COPY_PROBLEM));
+    }
   }
 
   boolean refusesSegments() {

@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.StorageFullException;
@@ -10,10 +11,13 @@ import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.time.Duration;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -196,6 +200,34 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
       sendRecords(open.getValue(), 1);
       runMillis(2100);
     }
+  }
+
+  /** The simulator discards logs unless {@code slf4j.provider} names this provider. */
+  @RepeatedTest(2)
+  @EnabledIfSystemProperty(
+      named = "slf4j.provider",
+      matches = "org.slf4j.simple.SimpleServiceProvider")
+  void repairLogsItsRefusalsOncePerTombstoneGeneration() {
+    startCluster(
+        createLargeSettings(1).withSessionLimits(SessionLimits.EMBEDDED.withMaxReplicaBytes(1)));
+    expectsProgress = false;
+    client = startClient();
+    disconnect(client, ZONE_B);
+    long startGeneration = cluster.getState().tombstoneGeneration();
+    var output = new ByteArrayOutputStream();
+    PrintStream originalStream = System.err;
+
+    System.setErr(new PrintStream(output, true, UTF_8));
+    try {
+      commitRecords(waitForValue(client.openWriter(log, 0)), 1);
+      runMillis(20_000);
+    } finally {
+      System.setErr(originalStream);
+    }
+
+    long generationCount = cluster.getState().tombstoneGeneration() - startGeneration + 1;
+    assertThat(output.toString(UTF_8).lines().filter(line -> line.contains("repair wait")).count())
+        .isBetween(1L, generationCount);
   }
 
   private void startClusterWithLargerHeapInZoneA() {

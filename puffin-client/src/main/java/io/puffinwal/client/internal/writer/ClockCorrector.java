@@ -49,7 +49,8 @@ final class ClockCorrector implements Watcher {
       hasJumped = true;
       backoff.resetDelay();
     }
-    // Only an open log starts a query, and a pending open may have an estimate from before the jump.
+    // Only an open log starts a query, and a pending open may have an estimate from before the
+    // jump.
     if (!clock.isUnconfirmed() || (!logs.isEmpty() && ++unconfirmedTickCount > MAX_HOLD_TICKS)) {
       releaseAppends();
     }
