@@ -257,7 +257,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [cursors-after-a-fork](cursors-after-a-fork.md) | 2027-01-09 | Giving up a history gives every consumer a new id | Holds |
 | [cursors-beyond-the-end](cursors-beyond-the-end.md) | 2027-01-09 | An open resets a consumer whose cursor exceeds the settled end | Holds; three cases are open without tags |
 | [cursor-epoch-tags](cursor-epoch-tags.md) | 2027-01-10 | From level 5 on, a cursor has a tag of its last record's epoch | Holds; a repeated epoch is open |
-| [consumer-in-repeated-epoch](consumer-in-repeated-epoch.md) | 2027-01-09 | A running consumer detects an epoch with two openers. Consumers, tails and standbys query their logs after `trust-disks` | Holds |
+| [consumer-in-repeated-epoch](consumer-in-repeated-epoch.md) | 2027-01-09 | A running consumer detects an epoch with two openers. Consumers, tails and standbys query their logs after `trust-disks` | Holds; open if a takeover precedes that query |
 | [cursors-after-a-lossless-fork](cursors-after-a-lossless-fork.md) | 2027-01-09 | Keeping cursors after a fork by comparing member ids made consumers skip records | Open; the attempt was reverted |
 | [unverified-consumer-reset](unverified-consumer-reset.md) | 2027-01-09 | A node resets a consumer only after quorum reads show its cursor beyond the end | Holds |
 | [ambiguous-segments](ambiguous-segments.md) | 2027-01-09 | After an accepted fork, joins compare the records of 0.2.0 | Holds |
@@ -387,7 +387,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [forwarded-join-reads](forwarded-join-reads.md) | 2027-01-09 | Joins read through a third zone across a failed link | Holds |
 | [tombstones-across-a-failed-link](tombstones-across-a-failed-link.md) | 2027-01-09 | The requests that tombstones wait for go through a third zone | Holds |
 | [tombstones-across-an-mtu-fault](tombstones-across-an-mtu-fault.md) | 2027-01-09 | Repeated stalls of a BULK connection also start the forwarding | Holds |
-| [tombstones-across-a-node-mtu-fault](tombstones-across-a-node-mtu-fault.md) | 2027-01-10 | The wait of tombstones for anti-entropy is bounded, and a failed generation query is repeated over CONTROL | Holds |
+| [tombstones-across-a-node-mtu-fault](tombstones-across-a-node-mtu-fault.md) | 2027-01-10 | The wait of tombstones for anti-entropy is bounded, and a failed generation query is repeated over CONTROL | Holds; open if no route answers |
 | [joins-across-an-mtu-fault](joins-across-an-mtu-fault.md) | 2027-01-09 | Repeated stalls of a CONTROL connection start the forwarding of joins | Holds |
 | [restart-after-trust-disks](restart-after-trust-disks.md) | 2027-01-09 | A restart before the last join waits again for a lost node | Open |
 | [lost-member-replaced-first](lost-member-replaced-first.md) | 2027-01-09 | A substitute does not erase a loss that later joins depend on | Holds |

@@ -33,3 +33,12 @@ A query at each resubscription would add one per tailed log to every node failur
 **Tests.** `tailFailsAfterALostEpoch`, `standbyFailsAfterALostEpoch` and `tailContinuesAfterALostOpenWithoutRecords` fail without it. `tailContinuesAfterATrueStatement` covers the other case.
 
 **Cost.** One query per tail after a disk is given up, during which it delivers nothing. The checks start only once the client has received that cluster state.
+
+## A takeover before the new query (open)
+
+A developer (a model) suspected it from the code, and another reproduced it in the simulator. If the tail's new query is delayed, the standby's open completes and stops the tail, and the state keeps the lost record.
+`standbyFailsIfItsOpenPrecedesItsNewQuery` is expected to fail. A takeover without the new cluster state was not reproduced: in that scenario its open timed out.
+
+**Attempt.** After its open, the standby read its last record again, and compared the epoch and timestamp. That passed the test and `HandoverScenarioTest`, but was not merged.
+It adds a query and a read to every takeover after the old owner is fenced, so their timeout or a concurrent truncation would fail a healthy takeover. It also cannot check a truncated record.
+Passing the open's entry to `LostRecordDetector` would need no request. That was not tried: the standby sees only the public `LogWriter`, and its tail's failure must precede the open's result on a callback executor.

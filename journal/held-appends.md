@@ -31,3 +31,15 @@
 The simulator's faults step both clocks together. With a temporary patch that set `SteadyClock` back by 3 s about every 30 ticks, 600 seeds passed and corrected 1,236 held records.
 
 **Cost.** One read of the wall clock per append. After a step of the wall clock, appends wait for one tick and one round trip, and at most 2 s. Two copies that append equal payloads at one sequence get an unknown outcome where one was rejected.
+
+## A suspension during the first open
+
+A developer (a model) suspected it from the code, and another reproduced it in the simulator. The process was suspended for 3 s after the grants of its only open, which then took another 2.5 s. The first record was 3 s old.
+
+**Cause.** `ClockCorrector` queries only with an open log, but counted the 2 s without one too.
+
+**Fix.** The 2 s count only while a log is open. The hold and its limit are otherwise unchanged.
+
+**Tests.** `firstAppendAfterASuspensionInASlowFirstOpenHasTheCurrentTime` fails without the fix. `appendCommitsWithoutAnEstimateAfterAClockStepWithNoOpenLog` covers the limit.
+
+**Cost.** If the clocks diverge while an event loop has no open log, the first appends of its next log wait for one tick and one round trip, however much later it opens.

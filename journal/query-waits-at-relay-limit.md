@@ -18,6 +18,10 @@ Marking the relays that a query has requested would only move the threshold, so 
 Even a refused relay created the segment at B, and so admitted the next takeover's seal. With C down, B reached 82 replicas at a limit of 40.
 A relay now creates a segment only while joins and repair may. Test: `relaysCreateNoReplicaBeyondTheBoundOfCopiesDuringAZoneOutage`.
 At that bound, queries and takeovers of such a segment wait for the third zone or for free heap, instead of exhausting it.
+An independent tester (a model) saw that on real processes, and `takeoversCompleteAtTheBoundOfCopiesDuringAZoneOutage` is expected to fail. No fix was tried, because a takeover must store the tail on a quorum.
+
+That node had 109 of 134 MB live with 105,750 replicas, or 1,030 bytes each where the bound assumes 768. The quotient includes the heap's fixed part: 768 bytes each leave 28 MB, and the bound reserves 48 MiB for that.
+The node did not exit, so the bound is unchanged. The simulator cannot measure a node's heap, and larger index roots were not tried.
 
 ## 3. The bound on bytes stopped queries with a current writer
 

@@ -41,3 +41,8 @@ Not creating the empty segments saves nothing, because each recovery and each op
 ## Cost
 
 One integer comparison per frame. A full node that has received a refused frame's records by a relay learns of their commit from the writer's next entry or from its peers.
+
+## The same mistake in anti-entropy
+
+An independent tester (a model) saw 100 warnings in 5 s. At the heap's bound for copies, `AntiEntropy` formatted one per refused replica and logged one per request. It now logs once per tombstone generation.
+`ReplicaLimitScenarioTest.repairLogsItsRefusalsOncePerTombstoneGeneration` counts 14 lines without the fix, where 3 are allowed. The simulator discards logs, so the test runs only with `-Dslf4j.provider=org.slf4j.simple.SimpleServiceProvider`, and CI skips it.

@@ -30,4 +30,5 @@ A node of 0.3.0 keeps its own tombstones until it is upgraded.
 
 **Rejected.** Skipping the voter in the query is unsafe, because it can have confirmed a later lease. A bound on the age of a postponed batch's last round would never pass, because new tombstones keep raising that round.
 
-**Not covered.** A voter that stays a voter but answers the query on no route still keeps its peers' tombstones.
+**Open.** A voter that stays a voter but answers the query on no route still keeps its peers' tombstones. In the simulator, with every status request to one voter dropped, a tombstone remained after 120 s and the health check passed.
+`tombstoneExpiresWhileOneVoterAnswersNoGenerationQuery` is expected to fail. No fix was tried: skipping the voter is unsafe, so the controller would have to remove it on its peers' reports.
