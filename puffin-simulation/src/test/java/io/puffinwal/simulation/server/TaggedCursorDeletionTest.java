@@ -8,15 +8,11 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.StoreCursors;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R26: the deletion of a log in which a cursor's tag reveals a lost record. */
 class TaggedCursorDeletionTest extends RebuildFixture {
   /** The stored request equals the late commit of a lost record of the previous epoch. */
   @Test
-  @ExpectedToFail(
-      value = "A deletion compares only the cursor's sequence",
-      withExceptions = AssertionError.class)
   void deletionFailsWhileACursorCountsALostRecord() {
     startCluster(1, 1);
     String name = findLog(0);

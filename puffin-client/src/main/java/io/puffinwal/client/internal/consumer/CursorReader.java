@@ -7,6 +7,7 @@ import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.client.internal.reader.LogLister;
 import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.client.internal.reader.ReadService;
+import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
@@ -17,6 +18,7 @@ import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -83,6 +85,16 @@ record CursorReader(ClusterView cluster, ReadService reads) {
       LogName log,
       List<ConsumerRegistration> consumers,
       Consumer<@Nullable List<ConsumerCursor>> onCursors) {
+    listLogCursors(scope, log, consumers, (cursors, entry) -> {}, onCursors);
+  }
+
+  /** The same. {@code onEntry} first receives the stored cursors and an entry read after them. */
+  void listLogCursors(
+      Scope scope,
+      LogName log,
+      List<ConsumerRegistration> consumers,
+      BiConsumer<Cursors, MetadataEntry> onEntry,
+      Consumer<@Nullable List<ConsumerCursor>> onCursors) {
     Format2Cursors.readCursors(
         this,
         scope,
@@ -98,6 +110,7 @@ record CursorReader(ClusterView cluster, ReadService reads) {
                         log,
                         consumers,
                         consumer -> format2.getCursor(consumer, log, state.cursors()),
+                        entry -> onEntry.accept(state.cursors(), entry),
                         onCursors)));
   }
 
@@ -110,6 +123,16 @@ record CursorReader(ClusterView cluster, ReadService reads) {
       List<ConsumerRegistration> consumers,
       ToLongFunction<ConsumerRegistration> getCursor,
       Consumer<@Nullable List<ConsumerCursor>> onCursors) {
+    describeCursors(scope, log, consumers, getCursor, entry -> {}, onCursors);
+  }
+
+  private void describeCursors(
+      Scope scope,
+      LogName log,
+      List<ConsumerRegistration> consumers,
+      ToLongFunction<ConsumerRegistration> getCursor,
+      Consumer<MetadataEntry> onEntry,
+      Consumer<@Nullable List<ConsumerCursor>> onCursors) {
     long minCursor = consumers.stream().mapToLong(getCursor).min().orElse(Long.MAX_VALUE);
     String logName = log.toString();
     reads.queryLog(
@@ -117,6 +140,7 @@ record CursorReader(ClusterView cluster, ReadService reads) {
         log,
         LogQuery.Goal.ofEnd(Long.MAX_VALUE),
         view -> {
+          onEntry.accept(view.entry());
           LongConsumer onStored =
               stored ->
                   onCursors.accept(
