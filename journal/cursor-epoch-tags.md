@@ -25,6 +25,14 @@ An instance fails with `ClosedException` if the log's entry assigns the cursor's
 | One tag per log | Another consumer's later commit overwrites it |
 | Voters lower their cursors when an entry arrives | Every merge of replicas would decode entries, and a cursor that arrived before its entry would move back |
 
+## A deletion ignored the tag
+
+An independent tester (a model), cursor part, deleted such a log. The deletion compared only sequences, so the consumer skipped the replacing records without an error.
+It now waits for a consumer whose tag contradicts an entry that was read after the cursor, and fails at its timeout. That is the instance's condition, and needs no further request.
+`TaggedCursorDeletionTest` fails without the fix.
+
+The same tester showed that the advised drop releases the held records of all other logs. A second consumer that is registered before the drop keeps them. No automatic reset was attempted.
+
 ## Still open
 
 These cursors depend on the opener's check alone:
