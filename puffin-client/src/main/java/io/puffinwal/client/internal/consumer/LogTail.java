@@ -95,12 +95,12 @@ final class LogTail implements RetainedSubscriber {
     long committedSequence = storedCursor.sequence() - 1;
     if (storedCursor.contradictsEpoch(entry.findEpoch(committedSequence))) {
       return new ClosedException(
-          "Consumer stopped, because its log has lost a committed record and assigns its sequence again: logName=%s sequence=%d. Drop the consumer and open it again, to receive all stored records."
+          "Consumer stopped, because its log has lost a committed record and assigns its sequence again: logName=%s sequence=%d. Register another consumer with the same prefix, to receive all stored records. Only then drop this one, which releases its held records."
               .formatted(logName, committedSequence));
     }
     return lossDetector.detectLoss(entry)
         ? new ClosedException(
-            "Consumer stopped, because its log has lost a delivered record and assigns its sequence again: logName=%s sequence=%d epoch=%d. Drop the consumer and open it again, to receive all stored records."
+            "Consumer stopped, because its log has lost a delivered record and assigns its sequence again: logName=%s sequence=%d epoch=%d. Register another consumer with the same prefix, to receive all stored records. Only then drop this one, which releases its held records."
                 .formatted(logName, lossDetector.getLastSequence(), lossDetector.getLastEpoch()))
         : null;
   }
