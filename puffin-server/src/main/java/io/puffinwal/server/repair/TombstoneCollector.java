@@ -29,9 +29,6 @@ final class TombstoneCollector {
     final ArrayDeque<Replica> tombstones = new ArrayDeque<>();
     long round;
 
-    /** The verified tombstone generation in which this batch began to wait for the voters. */
-    long postponedGeneration = Long.MAX_VALUE;
-
     void addTombstone(Replica tombstone, long tombstoneRound) {
       tombstones.add(tombstone);
       round = Math.max(round, tombstoneRound);
@@ -57,7 +54,7 @@ final class TombstoneCollector {
   /** Expired tombstones that wait for the voters of their partition. */
   private final Map<Partition, Batch> postponedBatches = new LinkedHashMap<>();
 
-  /** Postponed batches whose wait has ended. */
+  /** Postponed batches whose partition has become synchronized. */
   private final ArrayDeque<Batch> resumedBatches = new ArrayDeque<>();
 
   private boolean isRemovalScheduled;
@@ -105,7 +102,7 @@ final class TombstoneCollector {
         .entrySet()
         .removeIf(
             entry ->
-                mayRemove(entry.getKey(), entry.getValue())
+                mayRemove(entry.getKey(), entry.getValue().round)
                     && resumedBatches.add(entry.getValue()));
     scheduleSteps();
   }
@@ -220,30 +217,22 @@ final class TombstoneCollector {
     if (tombstone.isRemoved()) {
       return;
     }
-    if (mayRemove(tombstone.getPartition(), batch)) {
+    if (mayRemove(tombstone.getPartition(), batch.round)) {
       table.remove(tombstone);
     } else {
       postponedBatches
-          .computeIfAbsent(tombstone.getPartition(), _ -> createPostponedBatch())
+          .computeIfAbsent(tombstone.getPartition(), _ -> new Batch())
           .addTombstone(tombstone, batch.round);
     }
   }
 
-  private Batch createPostponedBatch() {
-    Batch batch = new Batch();
-    batch.postponedGeneration = verifiedTombstoneGeneration;
-    return batch;
-  }
-
   /**
    * Waiting for the voters is not needed for safety; it keeps them from leaking the segment, or
-   * from recreating it here. If a voter brings it back, it is an orphan. A voter waits only until
-   * the next tombstone generation, because one peer whose anti-entropy fails would otherwise fill
-   * it to its replica limit. A node whose joins wait for heap does not vote, so it does not wait.
+   * from recreating it here. If a removed voter brings it back, it is an orphan. A node whose joins
+   * wait for heap does not vote, so it does not wait.
    */
-  private boolean mayRemove(Partition partition, Batch batch) {
-    return antiEntropy.areVotersSynchronized(partition, batch.round)
-        || (partition.isVoter() && batch.postponedGeneration < verifiedTombstoneGeneration)
+  private boolean mayRemove(Partition partition, long round) {
+    return antiEntropy.areVotersSynchronized(partition, round)
         || (partition.isJoinTarget() && table.getLimit().refusesCopies());
   }
 }

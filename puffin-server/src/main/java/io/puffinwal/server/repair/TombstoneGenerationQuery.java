@@ -56,7 +56,7 @@ final class TombstoneGenerationQuery {
         answeredZoneMask |= 1 << zoneIndex;
       } else if (member.isVoter() || !hasQuorum) {
         pendingCount++;
-        voterRequests.sendSmallRequest(
+        voterRequests.sendRequest(
             member.nodeId(), request, response -> handleResponse(membership, zoneIndex, response));
       }
     }

@@ -25,7 +25,6 @@ final class VoterRequests {
   private final NodeContext context;
   private final SourceRouter router;
   private final Map<String, Long> silenceStartNanosByNodeId = new HashMap<>();
-  private final Map<String, SmallRequestQueue> smallRequestsByNodeId = new HashMap<>();
 
   /** Failures of BULK connections while CONTROL answered. */
   private final StallHistory stalls;
@@ -66,25 +65,6 @@ final class VoterRequests {
             recordStall(nodeId);
           }
           callback.accept(response);
-        });
-  }
-
-  /**
-   * Like {@link #sendRequest}, but repeats a failed {@code request} over CONTROL. A node that
-   * receives no large packets stalls the BULK connections of all forwarders too.
-   */
-  void sendSmallRequest(String nodeId, Message request, Consumer<Message> callback) {
-    sendRequest(
-        nodeId,
-        request,
-        response -> {
-          if (response instanceof Failure && router.isControlChannelResponsive(nodeId)) {
-            smallRequestsByNodeId
-                .computeIfAbsent(nodeId, _ -> new SmallRequestQueue(context, nodeId))
-                .sendRequest(request, callback);
-          } else {
-            callback.accept(response);
-          }
         });
   }
 
