@@ -2,7 +2,7 @@
 
 ## Speed
 
-d724e92b against 8ea60453, which has every change to the append path. Three alternating runs each on an otherwise idle machine with 32 AMD EPYC vCPUs, with three nodes and 40,000 logs. No run had a failed append or a violation.
+d724e92b against 8ea60453, which had every change to the append path at that time. Three alternating runs each on an otherwise idle machine with 32 AMD EPYC vCPUs, with three nodes and 40,000 logs. No run had a failed append or a violation.
 
 ```sh
 bench/run-local --rate 200000 --warm-up 8s --duration 10s --set finalCheck.logFraction=0.02
@@ -70,6 +70,18 @@ bench/run-scenario cpu --rate 120000 --warm-up 12s --duration 15s --set finalChe
 
 Both medians of CPU time are 4% higher. At 300,000/s, against 8d6c4c4c, the disk slowed down and all six runs were overloaded: 500,982, 1,015,979 and 404,321 failed appends against 279,870, 803,532 and 332,949, without a violation.
 
+### After the held appends and the latency accounting
+
+d724e92b against e1831a5e, which has every change to the append path. Three alternating runs of the same command on the same kind of machine. No run had a failed append, a violation or an unverified log.
+
+| Figure | 0.3.0 | 0.3.1 |
+|---|---|---|
+| p99, ms | 4.51, 3.90, 3.23 | 3.82, 3.47, 3.23 |
+| Nodes' CPU per record, us | 22.1, 18.8, 18.1 | 19.1, 18.4, 18.4 |
+| Client library's CPU per record, us | 10.8, 10.7, 9.51 | 10.7, 9.90, 9.72 |
+
+Each median is within the range of 0.3.0's runs. In the last pair, which had the quietest host, both CPU times are 2% higher. Not timed: an overload, where each record of the backlog costs a further clock read, and an opener's wait for deletions.
+
 ## Availability
 
 - A new cluster waits for every first member ([first-quorum-witnesses](first-quorum-witnesses.md)), and five or seven zones wait in more cases ([cloned-witnesses](cloned-witnesses.md)).
@@ -78,7 +90,9 @@ Both medians of CPU time are 4% higher. At 300,000/s, against 8d6c4c4c, the disk
 - Small heaps admit fewer replicas ([index-roots-on-small-heaps](index-roots-on-small-heaps.md)).
 - After a client has lost all its connections, each active log recovers its segment ([restored-writers](restored-writers.md)), and needs [another replica](recovery-at-replica-limit.md).
 - An owner's replay takes one more round trip ([fenced-writer-replay](fenced-writer-replay.md)), and so does a slow open ([slow-open-clock](slow-open-clock.md)).
+- After a step of the wall clock, appends wait for the nodes' time, for at most 2 s ([held-appends](held-appends.md)).
+- Every accepted fork resets all cursors ([cursors-after-a-lossless-fork](cursors-after-a-lossless-fork.md)).
 
 ## Formats
 
-Messages and the manifest have new fields, which 0.3.0 skips. At feature level 5 the cluster state also lists former addresses. Nodes use a peer's support of that level to learn that it has the fixes, and raising it shuts out nodes and clients that lack them.
+Messages and the manifest have new fields, which 0.3.0 skips. At feature level 5 the cluster state also lists former addresses, and a cursor can have a [tag](cursor-epoch-tags.md). Nodes use a peer's support of that level to learn that it has the fixes, and raising it shuts out nodes and clients that lack them.

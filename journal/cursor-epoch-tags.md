@@ -31,7 +31,7 @@ An independent tester (a model), cursor part, deleted such a log. The deletion c
 It now waits for a consumer whose tag contradicts an entry that was read after the cursor, and fails at its timeout. That is the instance's condition, and needs no further request.
 `TaggedCursorDeletionTest` fails without the fix.
 
-The same tester showed that the advised drop releases the held records of all other logs. A second consumer that is registered before the drop keeps them. No automatic reset was attempted.
+The same tester showed that the advised drop releases the held records of all other logs. A second consumer that is registered before the drop keeps them, so the errors and the manual now advise that. No automatic reset was attempted.
 
 ## Still open
 

@@ -7,6 +7,8 @@
 The nodes of one partition restart and join. ZooKeeper is restored, and the nodes of another partition, which were down, join in the restored history. The rebuild needs `--accept-fork` and loses no record.
 It still resets every consumer, so the next open receives committed records again. The fault model tolerates these faults, and CONSUMER promises that an open resumes at or after every acknowledged commit.
 
+One random seed has reached it, and failed with `ConsumerNotFoundException`: 2208162 on 73b44e57. The oracle does not excuse the reset, so further seeds can fail in that way.
+
 ## Cause
 
 The rebuild resets the cursors whenever several histories have joins of their own. Records are at risk only if they have joined in the same partition, which takes a rollback of most of its disks.

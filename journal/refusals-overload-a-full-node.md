@@ -45,4 +45,4 @@ One integer comparison per frame. A full node that has received a refused frame'
 ## The same mistake in anti-entropy
 
 An independent tester (a model) saw 100 warnings in 5 s. At the heap's bound for copies, `AntiEntropy` formatted one per refused replica and logged one per request. It now logs once per tombstone generation.
-`ReplicaLimitScenarioTest.repairLogsItsRefusalsOncePerTombstoneGeneration` counts 14 lines without the fix, where 3 are allowed. The simulator discards logs, so the test runs only with `-Dslf4j.provider=org.slf4j.simple.SimpleServiceProvider`, and CI skips it.
+`ReplicaLimitScenarioTest.repairLogsItsRefusalsOncePerTombstoneGeneration` counts 14 lines without the fix, where 3 are allowed. The simulator discards logs, so the build runs this test in a JVM of its own.

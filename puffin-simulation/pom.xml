@@ -31,6 +31,25 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- The other tests discard the nodes' logs, and a JVM has one provider. -->
+            <id>test-with-logs</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <test>ReplicaLimitScenarioTest#repairLogs*</test>
+              <reportNameSuffix>logs</reportNameSuffix>
+              <systemPropertyVariables>
+                <slf4j.provider>org.slf4j.simple.SimpleServiceProvider</slf4j.provider>
+              </systemPropertyVariables>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
           <execution>
