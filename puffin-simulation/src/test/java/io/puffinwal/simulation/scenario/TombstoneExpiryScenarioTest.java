@@ -13,6 +13,7 @@ import io.puffinwal.simulation.runtime.SimulatedConnection;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.RepeatedTest;
@@ -216,6 +217,60 @@ class TombstoneExpiryScenarioTest extends Scenario {
         delivery ->
             delivery.connection().getTrafficClass() == TrafficClass.BULK
                 && delivery.requestId() != 0);
+  }
+
+  /**
+   * The voter of zone A misses the takeover and the deletion of an empty segment, in which it alone
+   * stores a fenced writer's truncation. If its peers forgot their tombstones, its relay would
+   * recreate the segment and commit that truncation.
+   */
+  @RepeatedTest(SEED_COUNT)
+  void fencedTruncationAtALaggingVoterRemovesNoRecord() {
+    startCluster(1);
+    List<AppendHistory> appends = commitRecords(openWriter(), 5);
+    SimulatedWriter fencedWriter = openWriter();
+    runMillis(3000);
+    SimulatedNode laggingVoter = getVoter(ZONE_A);
+    long memberId = getMember(ZONE_A).memberId();
+    Predicate<Delivery> isFromLaggingVoter =
+        delivery -> delivery.sender().getHost().equals(laggingVoter.getHost());
+    dropMessages(
+        matchReceiverZones(ZONE_A)
+            .and(matchType(MessageType.COMPARE_DIGESTS).or(matchType(MessageType.SYNCHRONIZE))));
+    // Otherwise laggingVoter would learn of the deletion from its own requests.
+    dropMessages(
+        isFromLaggingVoter.and(
+            matchType(MessageType.SYNCHRONIZE).or(matchType(MessageType.GET_STATUS))));
+    Runnable resumeRelays = dropMessages(isFromLaggingVoter.and(matchType(MessageType.RELAY)));
+    disconnect(fencedWriter.getClient(), ZONE_B, ZONE_C);
+    SimulatedClient client = startClient();
+    disconnect(client, ZONE_A);
+
+    commitRecords(waitForValue(client.openWriter(log, 0)), 3);
+    fencedWriter.truncateLog(appends.size());
+    waitUntil(
+        () ->
+            laggingVoter.getStore().listLogs().stream()
+                .anyMatch(
+                    stored ->
+                        stored.getId().epoch() == fencedWriter.getEpoch()
+                            && stored.getState().position().truncationIndex() == 0));
+    killClient(fencedWriter.getClient());
+    waitUntil(() -> countTombstones(getVoter(ZONE_B)) > 0);
+    // Eight tombstone generations.
+    runMillis(80_000);
+    assertThat(getMember(ZONE_A).memberId()).isEqualTo(memberId);
+    assertThat(countTombstones(laggingVoter)).isZero();
+
+    resumeRelays.run();
+    // One scan in nine selects zone A for both the metadata entry and the open segment.
+    runMillis(60_000);
+
+    for (SimulatedNode node : cluster.listNodes()) {
+      assertThat(appends).allMatch(append -> storesRecord(node, append));
+    }
+    assertThat(waitForValue(client.readRecords(log, 0, appends.size(), 1 << 20)))
+        .hasSameSizeAs(appends);
   }
 
   /**
