@@ -42,3 +42,6 @@ A developer (a model) suspected it from the code, and another reproduced it in t
 **Attempt.** After its open, the standby read its last record again, and compared the epoch and timestamp. That passed the test and `HandoverScenarioTest`, but was not merged.
 It adds a query and a read to every takeover after the old owner is fenced, so their timeout or a concurrent truncation would fail a healthy takeover. It also cannot check a truncated record.
 Passing the open's entry to `LostRecordDetector` would need no request. That was not tried: the standby sees only the public `LogWriter`, and its tail's failure must precede the open's result on a callback executor.
+
+An independent tester (a model), client part, also showed the standby's open case on real processes: 44 to 848 of 3,000 standbys that resumed from a pause, whose queries waited for permits.
+Comparing the last record's epoch and opener with the entry of the standby's own open needs no further request, and was not tried.

@@ -26,6 +26,7 @@ final class SlowDownlink implements Network {
   private final Predicate<String> isSlowAddress;
   private final List<ThrottledListener> listeners = new ArrayList<>();
   private final Set<String> recoveredAddresses = new HashSet<>();
+  private int bytesPerTick = BYTES_PER_TICK;
   private long transferredBytes;
 
   SlowDownlink(EventLoop loop, Network endpoint) {
@@ -50,6 +51,10 @@ final class SlowDownlink implements Network {
     return endpoint.connect(address, trafficClass, throttled);
   }
 
+  void divideRate(int divisor) {
+    bytesPerTick /= divisor;
+  }
+
   /** Returns the size of the frames that have passed the link. */
   long getTransferredBytes() {
     return transferredBytes;
@@ -66,7 +71,7 @@ final class SlowDownlink implements Network {
         .forEach(listener -> listener.receiveBytes(Integer.MAX_VALUE / 2));
     List<ThrottledListener> busyListeners =
         listeners.stream().filter(listener -> !listener.frames.isEmpty()).toList();
-    busyListeners.forEach(listener -> listener.receiveBytes(BYTES_PER_TICK / busyListeners.size()));
+    busyListeners.forEach(listener -> listener.receiveBytes(bytesPerTick / busyListeners.size()));
   }
 
   private final class ThrottledListener implements ConnectionListener {

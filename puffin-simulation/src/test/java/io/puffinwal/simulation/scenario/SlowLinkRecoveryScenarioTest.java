@@ -10,6 +10,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R29: a recovery compares a record that needs 9 s on the writer's link. */
 class SlowLinkRecoveryScenarioTest extends DirectClientScenario {
@@ -48,7 +51,21 @@ class SlowLinkRecoveryScenarioTest extends DirectClientScenario {
     assertThat(append).isCompletedWithValue(1L);
   }
 
+  /** The page needs 67 s. */
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "A read is repeated after Read.TIMEOUT",
+      withExceptions = AssertionError.class)
+  void pageMayTakeLongerThanTheReadTimeout() {
+    checkRecovery(1, Duration.ofSeconds(10), 8);
+  }
+
   private void checkRecovery(int logCount, Duration operationTimeout) {
+    checkRecovery(logCount, operationTimeout, 1);
+  }
+
+  private void checkRecovery(int logCount, Duration operationTimeout, int rateDivisor) {
     startCluster(createLargeSettings(1));
     SimulatedProcess process = startClient().getProcess();
     var downlink = new SlowDownlink(process, network.createEndpoint(process));
@@ -60,12 +77,13 @@ class SlowLinkRecoveryScenarioTest extends DirectClientScenario {
     List<CompletableFuture<Long>> appends =
         writers.stream().map(writer -> writer.appendRecord(new byte[RECORD_BYTES])).toList();
     runMillis(1_000);
+    downlink.divideRate(rateDivisor);
     network.resetConnections(end -> end.getProcess() == process);
     allowResponses.run();
 
     scheduler.runUntil(
         () -> appends.stream().allMatch(CompletableFuture::isDone),
-        Duration.ofMillis((long) logCount * RECOVERY_TIMEOUT_MILLIS));
+        Duration.ofMillis((long) rateDivisor * logCount * RECOVERY_TIMEOUT_MILLIS));
 
     assertThat(appends).allSatisfy(append -> assertThat(append).isCompletedWithValue(1L));
     assertThat(downlink.getTransferredBytes() / RECORD_BYTES).as("pages").isEqualTo(logCount);
