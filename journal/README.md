@@ -387,7 +387,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [forwarded-join-reads](forwarded-join-reads.md) | 2027-01-09 | Joins read through a third zone across a failed link | Holds |
 | [tombstones-across-a-failed-link](tombstones-across-a-failed-link.md) | 2027-01-09 | The requests that tombstones wait for go through a third zone | Holds |
 | [tombstones-across-an-mtu-fault](tombstones-across-an-mtu-fault.md) | 2027-01-09 | Repeated stalls of a BULK connection also start the forwarding | Holds |
-| [tombstones-across-a-node-mtu-fault](tombstones-across-a-node-mtu-fault.md) | 2027-01-10 | The wait of tombstones for anti-entropy is bounded, and a failed generation query is repeated over CONTROL | Holds; open if no route answers |
+| [tombstones-across-a-node-mtu-fault](tombstones-across-a-node-mtu-fault.md) | 2027-01-10 | A bound on the wait of tombstones for anti-entropy let a fenced writer's truncation remove records | Open; the attempt was reverted |
 | [joins-across-an-mtu-fault](joins-across-an-mtu-fault.md) | 2027-01-09 | Repeated stalls of a CONTROL connection start the forwarding of joins | Holds |
 | [restart-after-trust-disks](restart-after-trust-disks.md) | 2027-01-09 | A restart before the last join waits again for a lost node | Open |
 | [lost-member-replaced-first](lost-member-replaced-first.md) | 2027-01-09 | A substitute does not erase a loss that later joins depend on | Holds |
