@@ -8,16 +8,20 @@ import io.puffinwal.cli.node.RecordExporter.ExportedRecord;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.runtime.Scheduler;
+import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.RandomWorkload;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.MemoryDisk;
 import io.puffinwal.storage.engine.OfflineStore;
 import io.puffinwal.testing.ManualLoop;
@@ -31,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -194,6 +199,93 @@ class CrashedClusterExportTest {
         .containsExactly(3L);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The commit position of the recreated segment counts as a second history",
+      withExceptions = AssertionError.class)
+  void exportsALogWhoseDeletedSegmentWasRecreatedWithAFencedRecord() throws IOException {
+    startCluster(
+        1,
+        ClusterSettings.createDefault(2)
+            .withPartitionCount(2)
+            .withTombstoneGenerationInterval(Duration.ofSeconds(10)));
+    commitFencedRecordInRevivedSegment(appendRecords(3));
+
+    Export export = exportDisks(snapshotDisks(cluster.listNodes()));
+
+    assertThat(export.selectLines(log)).map(ExportedRecord::sequence).containsExactly(0L, 1L, 2L);
+    assertThat(export.problems).isEmpty();
+  }
+
+  /** R15: one node receives the record late, and relays it after the tombstones have expired. */
+  private void commitFencedRecordInRevivedSegment(SimulatedWriter writer) {
+    SimulatedNetwork network = cluster.getNetwork();
+    int partition = 1 - cluster.getState().getMetadataLogId(LogName.of(log.getName())).partition();
+    SimulatedNode node = findVoter(partition);
+    List<SimulatedNode> peers =
+        cluster.getState().getMembership(partition).members().stream()
+            .skip(1)
+            .map(member -> cluster.getNode(member.nodeId()))
+            .toList();
+    writer.rollSegment(partition);
+    runMillis(200);
+    List<Runnable> delayedFrames = new ArrayList<>();
+    Runnable stopDelay =
+        network.addDropFilter(
+            delivery ->
+                delivery.sender() == writer.getClient().getProcess()
+                    && hasType(delivery, MessageType.BIND_SLOTS, MessageType.APPEND)
+                    && (delivery.receiver() != node.getProcess()
+                        || delayedFrames.add(delivery.captureReplay())));
+    writer.appendRecord(100);
+    // The commit of a truncation is written to disk at once, unlike that of a record alone.
+    var _ = writer.truncateLog(1);
+    runMillis(100);
+    writer.getClient().getProcess().pause();
+    Predicate<Delivery> isRepairOfNode =
+        delivery ->
+            delivery.receiver() == node.getProcess()
+                && hasType(delivery, MessageType.COMPARE_DIGESTS, MessageType.SYNCHRONIZE);
+    Runnable resumeRepair = network.addDropFilter(isRepairOfNode);
+    SimulatedClient successor = startClient();
+    network.addDropFilter(
+        delivery ->
+            delivery.sender() == successor.getProcess()
+                && delivery.receiver() == node.getProcess());
+    waitForValue(successor.openWriter(log, 0));
+    waitUntil(() -> peers.stream().allMatch(peer -> getState(peer, partition).isDeleted()));
+    network.killProcess(successor.getProcess(), true);
+    resumeRepair.run();
+    waitUntil(() -> cluster.getState().tombstoneGeneration() == 1);
+    runMillis(5_000);
+
+    network.addDropFilter(isRepairOfNode);
+    network.addDropFilter(
+        delivery ->
+            delivery.sender() == node.getProcess()
+                && hasType(delivery, MessageType.GET_STATUS, MessageType.SYNCHRONIZE));
+    Runnable resumeRelays = network.addDropFilter(delivery -> hasType(delivery, MessageType.RELAY));
+    stopDelay.run();
+    delayedFrames.forEach(Runnable::run);
+    waitUntil(() -> peers.stream().noneMatch(peer -> getState(peer, partition).isDeleted()));
+    resumeRelays.run();
+    waitUntil(() -> getState(node, partition).commit().end() == 1);
+    runMillis(100);
+  }
+
+  private static boolean hasType(Delivery delivery, MessageType... types) {
+    return Arrays.asList(types).contains(delivery.getProtocolType());
+  }
+
+  /** Returns the state that {@code node} has of the only segment in {@code partition}. */
+  private static ReplicaState getState(SimulatedNode node, int partition) {
+    return node.getStore().listLogs().stream()
+        .filter(stored -> stored.getId().partition() == partition)
+        .map(StoredLog::getState)
+        .findFirst()
+        .orElse(ReplicaState.EMPTY);
+  }
+
   private static void checkLog(LogHistory history, List<ExportedRecord> lines) {
     LogHistory.Bounds bounds = history.getBounds();
     if (lines.stream().allMatch(ExportedRecord::deleted)) {
@@ -244,10 +336,12 @@ class CrashedClusterExportTest {
   }
 
   private void startCluster(long seed, int nodesPerZone) {
+    startCluster(seed, ClusterSettings.createDefault(nodesPerZone).withPartitionCount(4));
+  }
+
+  private void startCluster(long seed, ClusterSettings settings) {
     scheduler = new Scheduler(seed, null);
-    cluster =
-        new SimulatedCluster(
-            scheduler, ClusterSettings.createDefault(nodesPerZone).withPartitionCount(4));
+    cluster = new SimulatedCluster(scheduler, settings);
     log = cluster.getOracle().getLog("log0");
     waitUntil(cluster::hasAllVoters);
     runMillis(500);
