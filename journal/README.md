@@ -442,3 +442,4 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [damaged-snapshot-repeats-rollback](damaged-snapshot-repeats-rollback.md) | 2027-01-09 | The repair renames skipped snapshots | Holds |
 | [outlived-certificates](outlived-certificates.md) | 2027-01-09 | Connections end with their certificates, and metrics need a rule | Holds |
 | [outlived-zookeeper-certificates](outlived-zookeeper-certificates.md) | 2027-01-09 | Connections to ZooKeeper end with their certificates | Holds |
+| [revived-segment-truncation](revived-segment-truncation.md) | 2027-01-10 | The orphan collector applies a segment's truncation only while a quorum lists it as open | Holds |
