@@ -13,6 +13,8 @@ The waiting takeovers start together only once the owner is presumed dead: after
 **The first fix was incomplete,** as another independent tester (a model) found. It also presumed the owner dead when a takeover failed during its release, so one closed standby left 509 of 1,200 releases. Such a call now only gives the queue one more permit.
 Waiting for that release's timeout instead would not do, because its timer ends with the client. The test is `requestsEveryReleaseAlthoughAStandbyClosesDuringItsOwn`.
 
+**Those permits had no bound,** as a third tester (a model) found: blocked calls could occupy a whole callback executor, so that no takeover completed. There is now one such permit, within the limit of 16. A second call without a takeover presumes the owner dead. The test is `LateReleaseQueueTest`.
+
 **Tests.** `HandoverTest.requestsEveryReleaseOfAnOwnerThatAnswersAfterOneFailure` got 10 of 127 releases without the fix. `takesOverEveryLogIfAReleaseBlocksAfterOneFailure` covers the blocked queue.
 
 One run each on an in-process cluster, with the default timeout. Every log got its writer.

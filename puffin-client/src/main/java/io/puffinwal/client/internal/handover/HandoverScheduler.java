@@ -114,9 +114,12 @@ public final class HandoverScheduler {
       var unusedResult =
           takeover.whenComplete(
               (writer, failure) -> {
-                // A standby's own failure says nothing about the owner.
-                if (failure != null && isLateCallPending.getAsBoolean()) {
-                  lateReleases.addPermitUntil(response);
+                // A standby's own failure says nothing about the owner, but two calls without
+                // a takeover could leave no thread for the others.
+                if (failure != null
+                    && isLateCallPending.getAsBoolean()
+                    && !lateReleases.tryAddPermitUntil(response)) {
+                  signalEvent(ownerLoss);
                 }
               });
     }

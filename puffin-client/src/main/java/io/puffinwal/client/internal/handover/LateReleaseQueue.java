@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,11 @@ final class LateReleaseQueue implements Executor {
   /** The thread that raises it from 0 dispatches, so a direct executor causes no recursion. */
   private final AtomicInteger dispatchRequestCount = new AtomicInteger();
 
+  private final AtomicBoolean hasExtraPermit = new AtomicBoolean();
+
   // Guarded by this.
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private int runningCount;
-  private int extraPermitCount;
   private int consecutiveFailureCount;
 
   LateReleaseQueue(Executor executor, int maxRunningCount) {
@@ -36,15 +38,17 @@ final class LateReleaseQueue implements Executor {
     return consecutiveFailureCount;
   }
 
-  /** Lets one more task run until {@code end} completes, in place of one that may be blocked. */
-  void addPermitUntil(CompletionStage<?> end) {
-    changeExtraPermitCount(1);
-    end.whenComplete((result, failure) -> changeExtraPermitCount(-1));
+  /**
+   * Lets one more task run until {@code end} completes, in place of one that may be blocked, but no
+   * more than {@code maxRunningCount}. Returns false if that permit is in use.
+   */
+  boolean tryAddPermitUntil(CompletionStage<?> end) {
+    if (hasExtraPermit.getAndSet(true)) {
+      return false;
+    }
+    end.whenComplete((result, failure) -> hasExtraPermit.set(false));
     dispatchTasks();
-  }
-
-  private synchronized void changeExtraPermitCount(int delta) {
-    extraPermitCount += delta;
+    return true;
   }
 
   @Override
@@ -67,7 +71,7 @@ final class LateReleaseQueue implements Executor {
   }
 
   private synchronized @Nullable Runnable pollTask() {
-    int permitCount = (consecutiveFailureCount > 0 ? 1 : maxRunningCount) + extraPermitCount;
+    int permitCount = consecutiveFailureCount == 0 ? maxRunningCount : hasExtraPermit.get() ? 2 : 1;
     if (tasks.isEmpty() || runningCount >= permitCount) {
       return null;
     }
