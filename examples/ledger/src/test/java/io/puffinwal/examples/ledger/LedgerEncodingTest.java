@@ -42,7 +42,7 @@ class LedgerEncodingTest {
   }
 
   private static List<String> readAnswers(byte[] input) throws IOException {
-    try (var silentServer = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"))) {
+    try (var silentServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       ProcessBuilder builder =
           LedgerProcess.createBuilder("127.0.0.1:" + silentServer.getLocalPort());
       builder.environment().put("LC_ALL", "C");
