@@ -23,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Standbys and the warm-up on real threads, with a callback executor. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -229,6 +231,41 @@ class HandoverTest {
         takeovers.forEach(takeover -> assertThat(takeover).succeedsWithin(Duration.ofMinutes(2)));
       } finally {
         blockedCallEnd.complete(true);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A failed takeover starts the next turn while its own call still blocks",
+      withExceptions = AssertionError.class)
+  void closedStandbyAddsNoBlockedCallBeforeAFailure() throws InterruptedException {
+    List<String> names = IntStream.range(0, 17).mapToObj(index -> "ledger/" + index).toList();
+    names.stream().map(client::openWriter).toList().forEach(CompletableFuture::join);
+    var startedCalls = new Semaphore(0);
+    var callEnd = new CompletableFuture<Boolean>();
+    try (PuffinClient successor =
+        PuffinClient.createBuilder(cluster.getEndpoints())
+            .setOperationTimeout(Duration.ofMinutes(10))
+            .setCallbackExecutor(executor)
+            .build()) {
+      List<LogStandby> standbys =
+          names.stream().map(name -> successor.openStandby(name, 0, records::addAll)).toList();
+      try {
+        var _ =
+            successor.handOverLogs(
+                standbys,
+                name -> {
+                  startedCalls.release();
+                  return CompletableFuture.completedFuture(callEnd.join());
+                });
+        startedCalls.acquire(16);
+
+        standbys.get(0).close();
+
+        assertThat(startedCalls.tryAcquire(2, TimeUnit.MINUTES)).as("a 17th call").isFalse();
+      } finally {
+        callEnd.complete(true);
       }
     }
   }
