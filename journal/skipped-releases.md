@@ -16,7 +16,8 @@ Waiting for that release's timeout instead would not do, because its timer ends 
 **Those permits had no bound,** as a third tester (a model) found: blocked calls could occupy a whole callback executor, so that no takeover completed. There is now one such permit, within the limit of 16. A second call without a takeover presumes the owner dead. The test is `LateReleaseQueueTest`.
 
 **Still open.** A fourth tester (a model) showed the same exhaustion before the first failed release, where no queue bounds the calls. No fix was tried, and `HandoverTest.closedStandbyAddsNoBlockedCallBeforeAFailure` is expected to fail.
-That tester also measured the bound's cost: after two standbys had closed during their calls, a live owner got 241 of 400 releases, and its other logs were fenced.
+That tester also measured the bound's cost: after two standbys had closed during their calls, a live owner got 241 of 400 releases, and its other logs were fenced. Release 0.3.0 requests all of them. The test is `requestsEveryReleaseAlthoughTwoStandbysCloseDuringTheirOwn`.
+The queue's limit also omits the calls from before the first failure, so 32 can block (`atMost16CallsBlockAfterAFailure`). Both tests are expected to fail. One count for all calls would probably fix both exhaustions, which 0.3.0 has too.
 
 **Tests.** `HandoverTest.requestsEveryReleaseOfAnOwnerThatAnswersAfterOneFailure` got 10 of 127 releases without the fix. `takesOverEveryLogIfAReleaseBlocksAfterOneFailure` covers the blocked queue.
 

@@ -271,6 +271,101 @@ class HandoverTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The limit omits the calls that started before the first failure",
+      withExceptions = AssertionError.class)
+  void atMost16CallsBlockAfterAFailure() throws InterruptedException {
+    List<String> names = IntStream.range(0, 40).mapToObj(index -> "ledger/" + index).toList();
+    names.stream().map(client::openWriter).toList().forEach(CompletableFuture::join);
+    var firstCalls = new CountDownLatch(16);
+    var failedRelease = new CompletableFuture<Boolean>();
+    var laterCallCount = new AtomicInteger();
+    var blockedCalls = new Semaphore(0);
+    var callEnd = new CompletableFuture<Boolean>();
+    try (PuffinClient successor =
+        PuffinClient.createBuilder(cluster.getEndpoints())
+            .setOperationTimeout(Duration.ofMinutes(10))
+            .setCallbackExecutor(executor)
+            .build()) {
+      List<LogStandby> standbys =
+          names.stream().map(name -> successor.openStandby(name, 0, records::addAll)).toList();
+      try {
+        var _ =
+            successor.handOverLogs(
+                standbys,
+                name -> {
+                  firstCalls.countDown();
+                  if (name.equals(LOG_NAME)) {
+                    return failedRelease;
+                  }
+                  if (names.indexOf(name) < 16 || laterCallCount.getAndIncrement() > 0) {
+                    blockedCalls.release();
+                    callEnd.join();
+                  }
+                  return CompletableFuture.completedFuture(true);
+                });
+        firstCalls.await();
+
+        failedRelease.completeExceptionally(new IllegalStateException("The first release fails."));
+
+        assertThat(blockedCalls.tryAcquire(17, 2, TimeUnit.MINUTES)).as("17 calls").isFalse();
+      } finally {
+        callEnd.complete(true);
+      }
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "Two calls that outlast their takeovers presume the owner dead",
+      withExceptions = AssertionError.class)
+  void requestsEveryReleaseAlthoughTwoStandbysCloseDuringTheirOwn() {
+    // With calls of 3 s, the 320 releases take 60 s on 16 threads, and their timeout is 15 s.
+    List<String> names = IntStream.range(0, 320).mapToObj(index -> "ledger/" + index).toList();
+    names.stream().map(client::openWriter).toList().forEach(CompletableFuture::join);
+    var requestCount = new AtomicInteger();
+    var failureCount = new AtomicInteger();
+    var secondFailure = new CompletableFuture<Boolean>();
+    try (PuffinClient successor =
+        PuffinClient.createBuilder(cluster.getEndpoints())
+            .setOperationTimeout(Duration.ofSeconds(30))
+            .setCallbackExecutor(executor)
+            .build()) {
+      List<LogStandby> standbys =
+          names.stream().map(name -> successor.openStandby(name, 0, records::addAll)).toList();
+      successor
+          .handOverLogs(
+              standbys,
+              name -> {
+                int callIndex = requestCount.getAndIncrement();
+                if (callIndex == 0) {
+                  throw new IllegalStateException("The first release fails.");
+                }
+                if (callIndex == 20 || callIndex == 21) {
+                  standbys.get(names.indexOf(name)).close();
+                  secondFailure.join();
+                }
+                new CompletableFuture<>().completeOnTimeout(true, 3, TimeUnit.SECONDS).join();
+                return CompletableFuture.completedFuture(true);
+              })
+          .stream()
+          .map(
+              takeover ->
+                  takeover.handle(
+                      (writer, failure) ->
+                          failure != null
+                              && failureCount.incrementAndGet() == 2
+                              && secondFailure.complete(true)))
+          .toList()
+          .forEach(CompletableFuture::join);
+      secondFailure.complete(true);
+
+      assertThat(requestCount).hasValue(names.size());
+    }
+  }
+
+  @Test
   void releasesNoLogWhoseStandbyWasClosedWhileItsTaskWasQueued() throws InterruptedException {
     // The standby is closed before the first task, the second, and so on, until the release is
     // first.
