@@ -71,3 +71,8 @@ average. That run also had consumers, and a seed does not fix the processes' tim
 
 Sixteen openers need a gap of five round trips between each other's seals, and the delay took most of the timeout to grow that far. The test without a recovery epoch passed all 300 seeds in each case. The race stays random, so
 a timeout is rarer, not impossible.
+
+## Still open with slow round trips
+
+2027-01-10. Found by a developer (a model). `FaultRunIT.keepsGuaranteesUnderRandomFaults` failed on two cores that it shared with other work, at a load average near 100. In a stable period, 25 opens of the most contended log timed out
+with "concurrent opens keep raising the epoch". It had no other violation. No further fix was tried. `RacingOpenScenarioTest.noOpenTimesOutWithSlowRoundTrips` is expected to fail.

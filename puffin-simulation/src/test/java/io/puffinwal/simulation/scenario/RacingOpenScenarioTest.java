@@ -46,6 +46,20 @@ class RacingOpenScenarioTest extends Scenario {
     assertNoOpenTimesOut();
   }
 
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "The delay between epochs does not grow with the round trip",
+      withExceptions = AssertionError.class)
+  void noOpenTimesOutWithSlowRoundTrips() {
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      network.setSendDelay(
+          clients.get(index).getProcess().getHost(), Duration.ofMillis(600 + 3L * index));
+    }
+
+    assertNoOpenTimesOut();
+  }
+
   /** Every open then needs a second seal and a marker (R25), and is preempted more easily. */
   @RepeatedTest(SEED_COUNT)
   void noOpenTimesOutAfterANodeHasSealedTheSegment() {
