@@ -436,6 +436,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [moving-logs-in-a-memory-test](moving-logs-in-a-memory-test.md) | 2027-01-09 | A test waited for records that a moving log does not send | Holds |
 | [top-omits-writer](top-omits-writer.md) | 2027-01-09 | `log top` asks further voters for an unknown writer | Holds |
 | [oracle-after-an-undone-rebuild](oracle-after-an-undone-rebuild.md) | 2027-01-09 | A rebuild's requirement applies only to its own history | Holds |
+| [two-failing-seeds](two-failing-seeds.md) | 2027-01-10 | Two of 105,000 fresh seeds fail, for unknown causes | Open |
 | [ownership-check-audited](ownership-check-audited.md) | 2027-01-09 | An ownership check has its own truncation index | Holds |
 | [reused-address-blocks-rebuild](reused-address-blocks-rebuild.md) | 2027-01-09 | Another cluster's node counts as unreachable | Holds |
 | [interrupted-zookeeper-sync](interrupted-zookeeper-sync.md) | 2027-01-09 | A start raises the epoch to that of the stored history | Holds |
