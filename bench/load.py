@@ -1,6 +1,6 @@
 """Runs bench/run-local with optional faults, and prints a short summary.
 
-Further flags go to bench/run-local. See docs/benchmarking.md.
+Further flags go to bench/run-local. See docs/reference/benchmarking.md.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 
 Without --host, everything runs on this machine and the comparison is printed. On several machines,
 run the same command on each with its own --host, copy the output directories to one machine, and
-repeat it there with --summarize. Further flags go to bench/run-machine. See docs/benchmarking.md.
+repeat it there with --summarize. Further flags go to bench/run-machine. See docs/reference/benchmarking.md.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-# A storage node. docs/configuration.md describes every key.
+# A storage node. docs/reference/configuration.md describes every key.
 requireEndMarker: true  # Keep this key first, and the line "..." last.
 nodeId: a1
 zone: a

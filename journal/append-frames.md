@@ -8,7 +8,7 @@ targets were 5 us and 800,000 records/s. **Both are missed**; see "Results".
 
 ## Design
 
-[docs/protocol.md](../docs/protocol.md#append-frames) has the messages.
+[docs/protocol.md](../docs/internals/protocol.md#append-frames) has the messages.
 
 | Decision | Alternative | Reason |
 |---|---|---|

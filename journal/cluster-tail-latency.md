@@ -1,4 +1,4 @@
-Superseded in part: these figures are of earlier builds, and [the manual](../docs/performance-cluster.md) has the current ones.
+Superseded in part: these figures are of earlier builds, and [the manual](../docs/reference/performance-cluster.md) has the current ones.
 
 # What sets the tail on separate machines
 

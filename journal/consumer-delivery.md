@@ -3,7 +3,7 @@ Superseded by [frame-pushes](frame-pushes.md).
 # Delivery to a consumer of 10,000 logs
 
 **Problem.** `bench/run-consumers 10000 300000 35` delivered every record at the offered rate, but seconds late. The
-[setup](../docs/consumers.md#figures) has one node per zone.
+[setup](../docs/develop/consumers.md#figures) has one node per zone.
 
 **Cause.** The consumer used 0.6 cores. The event loop of its zone's node was at 94-100%, and those of the other nodes at 51%. The first guess was that
 tails kept reading pages and never subscribed; the node's profile shows pushes. A log gets 30 records/s, so nearly every record is a separate chunk

@@ -2,7 +2,7 @@
 
 2027-01-09
 
-**Found by** a developer (a model), after drains and balancing had started to [respect the sizes of partitions](../docs/membership.md#limits-on-substitution).
+**Found by** a developer (a model), after drains and balancing had started to [respect the sizes of partitions](../docs/internals/membership.md#limits-on-substitution).
 
 **How it showed.** If no remaining partition fit on another node of the zone, `node drain` and `node decommission` printed an unchanged count of moves, and no cause.
 `cluster rebalance` did the same for a node that was less than three quarters full, but had no space for any further partition.

@@ -1,4 +1,4 @@
-Superseded in part: these figures are of earlier builds, and [the manual](../docs/performance.md) has the current ones.
+Superseded in part: these figures are of earlier builds, and [the manual](../docs/reference/performance.md) has the current ones.
 
 # Figures of 0.2 on one machine
 
@@ -163,7 +163,7 @@ bench/run-reads replay repair --megabytes 10000 --cache-size 1900MiB --node-capa
 | `repair`, 100 B | 200 | **145 (17 ms)** | 723 (**30 ms**; the median second has 7 ms) |
 | `repair-with-replay`, 1 KB | Both progress | | 520 and 799 (8.0 ms) |
 
-The small cache holds under 2 s of the live logs, which keep up to 13 s and are [not sorted](../docs/storage.md#how-it-works). Repair spends 6 to 8 s on them, at one
+The small cache holds under 2 s of the live logs, which keep up to 13 s and are [not sorted](../docs/internals/storage.md#how-it-works). Repair spends 6 to 8 s on them, at one
 disk request per record. That time does not grow with the long-lived data. With a cache of 1,500 MiB, 3 GB of 1 KB records are repaired at 542 MB/s (8.9 ms).
 
 | Measurement | Result | Command |

@@ -7,7 +7,7 @@ The first sections are superseded in part by [prefix-release](prefix-release.md)
 ## Problem and method
 
 The manual still had the figures of 0.2.0 (9ff66016), although several of the node's mechanisms [were deleted](node-deletions.md) since.
-The commits alternated, 0.2.0 first, both under the new `bench/run-summary`, with the commands of [the manual](../docs/performance.md).
+The commits alternated, 0.2.0 first, both under the new `bench/run-summary`, with the commands of [the manual](../docs/reference/performance.md).
 Each of the three VMs was fresh and had 32 AMD EPYC vCPUs. Latencies are in ms, CPU is in us per record, and "wait" is the seconds that the vCPUs
 waited for the host. "inf" is an infinite percentile. Values are in the order of the runs. No run found a violation or left a log unverified.
 

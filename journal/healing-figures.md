@@ -1,4 +1,4 @@
-Superseded in part: these figures are of earlier builds, and [the manual](../docs/membership.md) has the current ones.
+Superseded in part: these figures are of earlier builds, and [the manual](../docs/internals/membership.md) has the current ones.
 
 # Healing times of earlier builds
 

@@ -442,7 +442,7 @@ The manual gave these figures until [the check of 0.3.0](promise-check-0.3.md) r
 
 ### Result on separate machines
 
-The commands of [On your own cluster](../docs/verification.md#on-your-own-cluster) ran once, for 10 minutes, on twelve AMD EPYC virtual machines with up to 14% steal
+The commands of [On your own cluster](../docs/operate/verification.md#on-your-own-cluster) ran once, for 10 minutes, on twelve AMD EPYC virtual machines with up to 14% steal
 time, with mutual TLS. Each of three zones had two 4-core nodes of 3 GiB capacity, a ZooKeeper server and an 8-core client.
 Four nodes had a `storage.cacheSize` of 32 MiB and a 20 s scrub interval. Each client ran `verify record --rate 4000`, mostly
 beside `bench run --logs 1000 --rate 8000`. A probe, which is not in the repository, recorded blocking appends, ownership checks and limited logs.

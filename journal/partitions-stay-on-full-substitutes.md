@@ -16,4 +16,4 @@ The receiver must have space and be out of backoff, and a voter is removed only 
 **Tests.** `PartitionPlannerTest.returnsPartitionsFromFullSubstitutesToRestartedNode` fails without the fix. The three tests after it cover the conditions of a return, and a partition without a quorum. Both of the tester's scripts pass with real processes.
 
 **Cost.** A node can get back more than twice an even share. The small nodes still fill up until the large one is out of backoff. If no former voter has more records, as after a disk replacement,
-the [limits on substitution](../docs/membership.md#limits-on-substitution) apply as before. The append path is unchanged.
+the [limits on substitution](../docs/internals/membership.md#limits-on-substitution) apply as before. The append path is unchanged.

@@ -29,7 +29,7 @@ Not checked here: F1's 13,000 simultaneous takeovers, the customer's rate and th
 
 ## Runs on separate machines
 
-[The manual](../docs/verification.md#result-on-separate-machines) has the setup. The clients' CPUs were nearly saturated, and no latency was added between zones.
+[The manual](../docs/operate/verification.md#result-on-separate-machines) has the setup. The clients' CPUs were nearly saturated, and no latency was added between zones.
 
 | | Run 1, ffae9419 | Run 2, 15414cb0 | Run 3, cfbb8947 |
 |---|---|---|---|
@@ -126,7 +126,7 @@ Stepped clocks, failed fsyncs, full volumes, five zones, limits per log, reloads
 
 ## Result on separate machines
 
-The commands of [On your own cluster](../docs/verification.md#on-your-own-cluster) ran for 465 s on twelve virtual machines, with mutual TLS. Each of three zones had two 4-core nodes
+The commands of [On your own cluster](../docs/operate/verification.md#on-your-own-cluster) ran for 465 s on twelve virtual machines, with mutual TLS. Each of three zones had two 4-core nodes
 of 3 GiB capacity, a 1-core ZooKeeper server and a 4-core client. Three nodes had a `storage.cacheSize` of 32 MiB and a 20 s scrub interval.
 Each client ran `verify record --rate 4000` and a probe, which is not in the repository. The sections above have the schedule, two
 earlier runs, what was not exercised, and a fix of leases that all these runs precede.

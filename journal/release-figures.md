@@ -7,7 +7,7 @@ Superseded by [figures-0.2](figures-0.2.md).
 The documented figures were of 4b7cbfd, and several rested on one or two runs. Joins, recovery and placement have changed since. Do the figures
 hold on f28451a, and did those changes cost anything? [Separate machines](cluster-tail-latency.md) have their own entry.
 
-The method and the commands are those of [docs/performance.md](../docs/performance.md). "Old" is 4f6eacd. Old and new alternated on an otherwise idle
+The method and the commands are those of [docs/performance.md](../docs/reference/performance.md). "Old" is 4f6eacd. Old and new alternated on an otherwise idle
 32-vCPU VM. A number in parentheses is the CPU seconds that the host withheld, if over 5. No run found a violation.
 
 ## Appends and takeovers
@@ -125,7 +125,7 @@ At 800,000 records/s of 1 KB the disk writes 2.6 GB/s, of the 2.5 to 3.8 that it
 | `mass-takeover --duration 10s` | 13,334 logs writable in 0.39 and 0.40 s under 100,000 records/s; unmoved logs' worst 10 s p99 11.9 and 12.5 ms | 1 s, 15 ms: met |
 | `zone-loss-ambiguous --server-flag --tls --nodes-per-zone 2 --processes 3 --rate 30000 --warm-up 8s --duration 30s` | The same with up to 64 records in flight per log, and no node down: 0.56-0.91 s and 23-60 ms in three runs | 3 s: met. 15 ms: not met |
 | `cold-replay --processes 2` | A mass takeover with a cold replay of each log, under 40,000 records/s: 20 ms in two runs. The takeover's second has 36-44 ms, and the replay's 4-8 ms | 15 ms: not met |
-| `replay` | 682 and 723 MB/s with one client; [storage.md](../docs/storage.md) has small and interleaved records | 500 MB/s: met |
+| `replay` | 682 and 723 MB/s with one client; [storage.md](../docs/internals/storage.md) has small and interleaved records | 500 MB/s: met |
 | `tailing --rate 100000 --duration 10s` | From scheduling to delivery: p50 3.4 ms, p99 5.6 ms; to the acknowledgement: 1.8 and 3.2 ms | Within 5 ms of the acknowledgement: the p99s differ by 2.4 ms |
 | `single-append --duration 5s --warm-up 3s` | 1,583 records/s, p50 0.58 ms, p99 1.2 ms | |
 | `hot-log --duration 5s --warm-up 3s` | 57,671 records/s, p50 1.0 ms, p99 2.0 ms | |
@@ -137,7 +137,7 @@ At 800,000 records/s of 1 KB the disk writes 2.6 GB/s, of the 2.5 to 3.8 that it
 
 Twice the sustainable rate on 10,000 logs, for 12 or 15 s. Three nodes have four cores, and `bench/slow-disk.c` with a longer delay
 (70 ms per write for 1 KB, 200 ms for 100 B) sets their limit. These are single runs on a shared VM, before 4b7cbfd. The flags of `bench run` are `--logs 10000 --rate RATE --warm-up 8s
---set shedTimeout=2s`, with truncation every 3 s. [Benchmarking](../docs/benchmarking.md#fairness) defines the shares.
+--set shedTimeout=2s`, with truncation every 3 s. [Benchmarking](../docs/reference/benchmarking.md#fairness) defines the shares.
 
 | Records | Sustainable | Traffic | Acknowledged/s | Slowest second | Jain's index | Minimum share |
 |---|---|---|---|---|---|---|

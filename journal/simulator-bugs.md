@@ -103,7 +103,7 @@ with full disks, where it cannot wait for all voters first.
 
 The check now repeats the takeover in exactly that case: a partition lacked a voter when the open was called, and the fencing
 epoch had been requested before that call. The branch is reached only where the old check failed, so all other seeds run as
-before. [guarantees.md](../docs/guarantees.md) states the limit.
+before. [guarantees.md](../docs/concepts/guarantees.md) states the limit.
 
 An independent check confirmed the diagnosis from the trace: the node became a voter 22 ms after the open was called, and its
 refusal of the seal arrived 5 ms after the open had returned. The exception was broader than needed, and the seed passed with a

@@ -61,7 +61,7 @@ machine. Each cell is the range of six runs' medians. A fault includes the faile
 | Fencing | 46-74 ms | 39-58 ms |
 | Unknown outcome, either kind | 7-16 ms | 6-13 ms |
 | Commit one append per log after a 2 s outage | 49-136 ms | 0.7-1.0 s |
-| Prometheus scrape of the [Micrometer binder](../docs/monitoring.md#client-metrics-in-micrometer) | 0.7-0.9 ms | 0.5-0.7 ms |
+| Prometheus scrape of the [Micrometer binder](../docs/operate/monitoring.md#client-metrics-in-micrometer) | 0.7-0.9 ms | 0.5-0.7 ms |
 | Heap, client included | 113 MiB | 591-734 MiB |
 
 A JVM's first start loads the classes, and takes 0.73 to 0.90 s (seven runs on ten cores), plus 0.2 s if it also initializes Logback.

@@ -24,7 +24,7 @@ All were argued on paper; only the last was built.
 
 The step that mattered was to stop preventing resurrection and make it harmless. A node that may have forgotten a
 tombstone refuses the old client whether or not the segment is there. It is a lease whose clock is a counter in the
-cluster state. [The protocol](../docs/protocol.md#tombstone-generations) states the rules.
+cluster state. [The protocol](../docs/internals/protocol.md#tombstone-generations) states the rules.
 
 ## Two holes found while writing it down
 

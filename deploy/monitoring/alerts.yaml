@@ -1,4 +1,4 @@
-# Prometheus alert rules for storage nodes scraped as job "puffin". See docs/monitoring.md.
+# Prometheus alert rules for storage nodes scraped as job "puffin". See docs/operate/monitoring.md.
 groups:
   - name: puffin
     interval: 15s

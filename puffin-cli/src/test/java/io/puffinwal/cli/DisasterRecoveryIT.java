@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The procedures of docs/backup-and-recovery.md, each on its own cluster. */
+/** The procedures of docs/operate/backup-and-recovery.md, each on its own cluster. */
 class DisasterRecoveryIT extends CommandClusterFixture {
   private static final long MIN_REBUILT_VERSION = 1 << 20;
 

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** The procedures of docs/operations.md, each on its own cluster. */
+/** The procedures of docs/operate/operations.md, each on its own cluster. */
 class OperationsIT extends CommandClusterFixture {
   private static final String RECORDS = "first\nsecond\n";
 

@@ -137,7 +137,10 @@ public final class AvailabilityChecker {
     return isAvailable;
   }
 
-  /** The waiting cases of docs/membership.md. A restored metadata store waits for all nodes. */
+  /**
+   * The waiting cases of docs/internals/membership.md. A restored metadata store waits for all
+   * nodes.
+   */
   private boolean mayWait(Set<String> downNodeIds, boolean isSingleFault) {
     if (!hasHealthyMajority(downNodeIds)) {
       return true;

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The sufficient answers of docs/protocol.md, by enumeration of quorums. It shares no logic with
- * {@link Membership}, so a rule that waits too often does not excuse itself.
+ * The sufficient answers of docs/internals/protocol.md, by enumeration of quorums. It shares no
+ * logic with {@link Membership}, so a rule that waits too often does not excuse itself.
  */
 record SourceRule(Membership membership, Set<String> downNodeIds) {
   boolean hasSufficientAnswers() {

@@ -1,6 +1,6 @@
 package io.puffinwal.bench.history;
 
-/** A guarantee that a history can violate. docs/guarantees.md defines each one. */
+/** A guarantee that a history can violate. docs/concepts/guarantees.md defines each one. */
 public enum Rule {
   /** An acknowledged append is in the log, with exactly its bytes. */
   P1,

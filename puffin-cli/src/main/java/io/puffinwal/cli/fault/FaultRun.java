@@ -22,8 +22,8 @@ import java.util.function.Consumer;
  * Starts a cluster, injects rounds of overlapping faults under load, and checks the history. The
  * seed determines the faults, their targets and their delays, but not the processes' timing.
  *
- * <p>The rounds stay within the fault model of docs/guarantees.md: a round damages the nodes' disks
- * in one zone at most, and the cluster is healthy before and after it.
+ * <p>The rounds stay within the fault model of docs/concepts/guarantees.md: a round damages the
+ * nodes' disks in one zone at most, and the cluster is healthy before and after it.
  */
 final class FaultRun {
   /** All processes share one clock, and each reads its offset to the wall clock once. */

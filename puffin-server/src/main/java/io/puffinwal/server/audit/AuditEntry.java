@@ -4,7 +4,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event of the audit log; see docs/security.md.
+ * One event of the audit log; see docs/operate/security.md.
  *
  * @param principal null if the other end is not authenticated
  * @param details strings, numbers and booleans

@@ -14,7 +14,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The validated configuration of one node; see docs/configuration.md.
+ * The validated configuration of one node; see docs/reference/configuration.md.
  *
  * @param cacheBytes empty if the node derives it from its memory when it starts
  * @param tls null for plaintext, where every connection holds every right

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and validates a node's configuration. Resolves no host name and opens no other file. */
 public final class NodeConfigLoader {
-  /** Every key of the file, as documented in docs/configuration.md. */
+  /** Every key of the file, as documented in docs/reference/configuration.md. */
   static final List<String> KEYS =
       List.of(
           "requireEndMarker",

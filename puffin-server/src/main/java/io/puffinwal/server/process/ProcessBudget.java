@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /**
  * The division of a node's memory and file descriptors. These are limits: memory is allocated only
- * when it is used. docs/configuration.md states the same formulas.
+ * when it is used. docs/reference/configuration.md states the same formulas.
  *
  * @param maxSocketCount accepted sockets, including those in a TLS handshake or a lingering close
  */

@@ -57,7 +57,7 @@ class NodeConfigLoaderTest {
 
   @Test
   void documentsEveryKey() throws IOException {
-    String manual = Files.readString(HOME.resolve("docs/configuration.md"));
+    String manual = Files.readString(HOME.resolve("docs/reference/configuration.md"));
 
     assertThat(NodeConfigLoader.KEYS).allMatch(key -> manual.contains("| `" + key + "` |"));
   }

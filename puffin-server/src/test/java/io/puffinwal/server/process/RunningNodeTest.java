@@ -174,7 +174,7 @@ class RunningNodeTest {
 
   @Test
   void documentsExactlyTheExportedMetrics() throws Exception {
-    String manual = Files.readString(HOME.resolve("docs/monitoring.md"));
+    String manual = Files.readString(HOME.resolve("docs/operate/monitoring.md"));
 
     assertThat(findMatches(Pattern.compile("`(puffin_\\w+)`"), manual))
         .isEqualTo(findMatches(Pattern.compile("# TYPE (puffin_\\w+)"), scrapeMetrics()));

@@ -1,4 +1,4 @@
-/** Random faults, within the fault model that docs/simulation.md states. */
+/** Random faults, within the fault model that docs/internals/simulation.md states. */
 @NullMarked
 package io.puffinwal.simulation.fault;
 

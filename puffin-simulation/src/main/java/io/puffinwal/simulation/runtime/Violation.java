@@ -7,8 +7,8 @@ public final class Violation extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   /**
-   * The checked invariants. P1-P5 are defined in docs/guarantees.md, and the rules in
-   * docs/protocol.md.
+   * The checked invariants. P1-P5 are defined in docs/concepts/guarantees.md, and the rules in
+   * docs/internals/protocol.md.
    */
   public enum Invariant {
     /**
@@ -101,7 +101,7 @@ public final class Violation extends RuntimeException {
      */
     NO_UNEXPECTED_ERROR,
 
-    /** See docs/simulation.md. */
+    /** See docs/internals/simulation.md. */
     PROGRESS
   }
 

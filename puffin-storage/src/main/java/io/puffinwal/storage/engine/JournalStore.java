@@ -39,7 +39,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The {@link LogStore} whose shared journal is also its record store. See docs/storage.md. */
+/**
+ * The {@link LogStore} whose shared journal is also its record store. See
+ * docs/internals/storage.md.
+ */
 public final class JournalStore implements LogStore, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalStore.class);
 

@@ -28,7 +28,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
-/** Measures one store on a real disk; docs/storage.md lists the scenarios and properties. */
+/**
+ * Measures one store on a real disk; docs/internals/storage.md lists the scenarios and properties.
+ */
 public final class StorageBenchmark {
   private static final long RATE = Long.getLong("rate", 400_000);
   private static final long LIVE_RATE = Long.getLong("liveRate", 100_000);

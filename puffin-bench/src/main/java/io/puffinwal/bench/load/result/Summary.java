@@ -8,8 +8,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of a run, as printed by {@code --output json}; docs/benchmarking.md defines each
- * field. Rates and latencies exclude the warm-up. Failure and violation counts include it.
+ * The result of a run, as printed by {@code --output json}; docs/reference/benchmarking.md defines
+ * each field. Rates and latencies exclude the warm-up. Failure and violation counts include it.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Summary(

@@ -1,0 +1,26 @@
+# Capacity and overload
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [recovery-at-replica-limit](../recovery-at-replica-limit.md) | 2027-01-09 | Recovered segments use the spare heap, and an entry commits a refused truncation | Holds; open beyond that heap |
+| [recovered-segments-exhaust-the-heap](../recovered-segments-exhaust-the-heap.md) | 2027-01-09 | Recovered segments use at most 3/2 of the limit on small heaps too | Holds; opens can still wait |
+| [refusals-overload-a-full-node](../refusals-overload-a-full-node.md) | 2027-01-09 | A node logs a refusal once per generation, and keeps no frame that it has refused as full | Holds |
+| [relays-beyond-capacity](../relays-beyond-capacity.md) | 2027-01-09 | A full node stores a relayed tail only for a reader, and does not let its writer continue | Superseded in part |
+| [reader-relays-exceed-capacity](../reader-relays-exceed-capacity.md) | 2027-01-09 | A writer waits until a quorum has space, and a full node bounds the relays for a writer that does not | Holds |
+| [reader-relays-exceed-replica-limit](../reader-relays-exceed-replica-limit.md) | 2027-01-09 | A relay for a reader adds segments only up to 1/16 above a node's thresholds | Holds, except in a zone outage |
+| [query-waits-at-relay-limit](../query-waits-at-relay-limit.md) | 2027-01-09 | A relay passes the replica limit in a zone outage, and the bound on bytes once a current writer is blocked | Holds; open if only the reader is partitioned |
+| [uncommitted-records-in-limit](../uncommitted-records-in-limit.md) | 2027-01-09 | Another zone's uncommitted records do not count toward a log's limit | Holds |
+| [capacity-wait-order](../capacity-wait-order.md) | 2027-01-09 | A large wait for capacity delays no smaller one | Holds |
+| [full-logs-block-moves](../full-logs-block-moves.md) | 2027-01-09 | Full logs do not block other moves | Holds |
+| [raised-capacity-descriptors](../raised-capacity-descriptors.md) | 2027-01-09 | Descriptors are counted at the formatted file size | Holds |
+| [backlog-exceeds-reserve](../backlog-exceeds-reserve.md) | 2027-01-09 | The reserve holds the appends that a node has accepted | Holds |
+| [full-voters](../full-voters.md) | 2027-01-09 | A full voter is replaced if its partition has no quorum for appends | Holds |
+| [lag-near-capacity](../lag-near-capacity.md) | 2027-01-09 | Other nodes' lag raises the limit, which ends the cascade | Holds |
+| [drain-without-space](../drain-without-space.md) | 2027-01-09 | A drain names the nodes on which no remaining partition fits | Holds |
+| [rebalance-without-space](../rebalance-without-space.md) | 2027-01-09 | A rebalance ends and names the nodes without space | Holds |
+| [small-node-blocks-rebalance](../small-node-blocks-rebalance.md) | 2027-01-09 | Balancing skips a node on which no partition fits | Holds |
+| [small-nodes-block-drain](../small-nodes-block-drain.md) | 2027-01-10 | The share limit of a drain excludes nodes without space | Holds |
+| [partitions-stay-on-full-substitutes](../partitions-stay-on-full-substitutes.md) | 2027-01-10 | A full node returns uncopied partitions regardless of the eviction and share limits | Holds |
+| [overloaded-substitutions](../overloaded-substitutions.md) | 2027-01-09 | In a small simulation, substitutions under overload do not outlast it | Holds |
+| [full-clusters](../full-clusters.md) | 2027-01-09 | Partitions move by their measured sizes | Holds |
+| [full-voter-keeps-tombstones](../full-voter-keeps-tombstones.md) | 2027-01-09 | Tombstones do not wait for replicas that exceed a voter's heap | Holds |

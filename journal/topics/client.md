@@ -1,0 +1,42 @@
+# The client
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [client-hot-path](../client-hot-path.md) | 2027-01-06 | The first append path, with one frame per log, and the first limits on takeovers and reads | Superseded by [client-frames](../client-frames.md) and [read-scheduling](../read-scheduling.md) |
+| [client-frames](../client-frames.md) | 2027-01-08 | The caller copies a record once, into a frame that all voters share | Partly superseded by [one-replication-path](../one-replication-path.md) |
+| [client-overload](../client-overload.md) | 2027-01-08 | Six changes removed costs that grew during an overload; five have no measured gain | Partly superseded by [one-replication-path](../one-replication-path.md) |
+| [overload](../overload.md) | 2027-01-06 | A stalled writer sends a probe instead of its whole tail | Partly superseded by [one-replication-path](../one-replication-path.md) |
+| [one-replication-path](../one-replication-path.md) | 2027-01-08 | Only frames carry records. Recovery from a 10 s loss of quorum takes 3-4 s instead of 7-13 s | Holds |
+| [event-driven-calls](../event-driven-calls.md) | 2027-01-08 | Calls wait for events and queued ones do not time out, which removes a livelock with many logs | Holds |
+| [no-scans](../no-scans.md) | 2027-01-08 | No timer of the client visits all logs, because leases share one generation. It lists the visits that remain on a node | Holds |
+| [overload-recovery](../overload-recovery.md) | 2027-01-08 | 17 of 20 runs on eight cores and 24 of 28 on two recovered from a loss of quorum in the time observed. A slow lease renewal, and the resending of thousands of tiny frames, had sustained overloads | Holds |
+| [client-threads](../client-threads.md) | 2027-01-08 | System calls set the floor of the client's CPU time, above its target of 2.5 us per record | Partly superseded by [client-thread-count](../client-thread-count.md) |
+| [client-thread-count](../client-thread-count.md) | 2027-01-08 | The client starts an I/O thread per 1,000 writers, whatever the load | Holds |
+| [writer-affinity](../writer-affinity.md) | 2027-01-06 | Each I/O thread writes to one node per zone, and writers balance themselves without a coordinator | Partly superseded by [health-signal](../health-signal.md) and [slow-paths](../slow-paths.md) |
+| [hedging](../hedging.md) | 2027-01-08 | Long stalls belong to single network paths, so frames were repeated on a second connection | Partly superseded by [one-replication-path](../one-replication-path.md), [read-window](../read-window.md) and [slow-paths](../slow-paths.md) |
+| [slow-paths](../slow-paths.md) | 2027-01-08 | Writers leave a slow node or path by the measured wait of their commits. The hedging of frames is deleted | Partly superseded by [delay-estimator](../delay-estimator.md) |
+| [delay-estimator](../delay-estimator.md) | 2027-01-08 | One estimator feeds flushes, the read window and moves. Short episodes on single network paths set the p99 of a zone loss, which still misses its target | Holds |
+| [slow-path-traces](../slow-path-traces.md) | 2027-01-09 | The load limit keeps the busiest thread on a slow path. One run at 200,000 records/s did not recover from a dead node | Partly superseded by [iteration-shares](../iteration-shares.md) |
+| [connection-liveness](../connection-liveness.md) | 2027-01-06 | A connection that loses all packets is replaced, which cuts the stall after a partition to 0.2 s | Holds |
+| [fairness](../fairness.md) | 2027-01-06 | Hot logs must leave memory free for cold ones, which raised Jain's index under overload from 0.41 to 0.98 | Holds |
+| [client-isolation](../client-isolation.md) | 2027-01-08 | An application's failing callback cannot change the outcome of an append | Partly superseded by [event-driven-calls](../event-driven-calls.md) |
+| [blocking-client](../blocking-client.md) | 2027-01-08 | The client has blocking calls, a callback executor and an ownership check | Partly superseded by [truncation-in-segment](../truncation-in-segment.md) |
+| [planned-handover](../planned-handover.md) | 2027-01-08 | With a warm client and standbys, a deploy pauses a log for a median of 26-29 ms instead of over 1 s. The p99 targets are missed | Figures superseded by [handover-floor](../handover-floor.md) |
+| [handover-floor](../handover-floor.md) | 2027-01-08 | One handover costs its three round trips, and a mass takeover is bound by cold code. A longer warm-up gained nothing between machines | Holds |
+| [cluster-identity](../cluster-identity.md) | 2027-01-08 | A client refuses endpoints that belong to two clusters | Holds |
+| [host-names](../host-names.md) | 2027-01-08 | The client tries all addresses of a name, and survives changed addresses and DNS outages | Holds |
+| [client-shading](../client-shading.md) | 2027-01-08 | The client's jar contains a relocated Netty, at no measurable cost | Holds |
+| [leftover-state](../leftover-state.md) | 2027-01-08 | A closed client leaves no memory or threads, and a node closes the sessions of vanished clients | Holds |
+| [testkit](../testkit.md) | 2027-01-08 | The test kit forces fencing, unknown outcomes and a lost majority without hooks in production code | Holds |
+| [faulty-writers](../faulty-writers.md) | 2027-01-09 | Nodes refuse invalid entries. Attempts to confine two histories and announced records failed | Holds |
+| [dropped-cancellation](../dropped-cancellation.md) | 2027-01-09 | A cancellation ignores the send queue's limit | Holds |
+| [uncommitted-first-sequence](../uncommitted-first-sequence.md) | 2027-01-09 | A consumer skips to an import's first sequence only once it is committed | Holds |
+| [unconfirmed-cluster](../unconfirmed-cluster.md) | 2027-01-09 | A stray endpoint selects no cluster | Partly holds |
+| [unconfirmed-event-loop](../unconfirmed-event-loop.md) | 2027-01-09 | All event loops of a client use the cluster that one has confirmed | Holds |
+| [ended-writer-calls](../ended-writer-calls.md) | 2027-01-09 | A writer frees calls that have ended | Holds |
+| [blocking-append-admission](../blocking-append-admission.md) | 2027-01-09 | Blocking appends that wait for memory | Holds |
+| [backpressure-count](../backpressure-count.md) | 2027-01-09 | The backpressure count matches the exceptions | Holds |
+| [large-frames-on-slow-links](../large-frames-on-slow-links.md) | 2027-01-09 | A large record crosses a slow link | Holds |
+| [histogram-omits-outage](../histogram-omits-outage.md) | 2027-01-10 | The latency histogram counts every committed append from its call | Holds |
+| [blocked-callback-holds-reserve-slots](../blocked-callback-holds-reserve-slots.md) | 2027-01-09 | A blocked callback holds no reserve slot | Holds |
+| [closed-client-class-loader](../closed-client-class-loader.md) | 2027-01-09 | A closed client releases its class loader | Holds |

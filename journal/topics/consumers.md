@@ -1,0 +1,36 @@
+# Consumers
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [consumers](../consumers.md) | 2027-01-08 | Owners held records for consumers, whose registrations and cursors were registers in quorum logs | Superseded by [consumer-holds](../consumer-holds.md) |
+| [consumer-holds](../consumer-holds.md) | 2027-01-08 | Nodes decide what to release. Beside 50 stopped consumers, append p99 fell from over 100 ms to 5 ms; commits became slower | Partly superseded by [format-2-cursor-migration](../format-2-cursor-migration.md) |
+| [consumer-delivery](../consumer-delivery.md) | 2027-01-08 | Delivery of 300,000 records/s to one consumer saturates a node's loop, and misses its 10 ms target | Superseded by [frame-pushes](../frame-pushes.md) |
+| [frame-pushes](../frame-pushes.md) | 2027-01-08 | Nodes push records from the frame that commits. The median delivery to a consumer of 10,000 logs fell from 600 ms to 4 ms; catching up is still slow | Holds |
+| [consumer-cap](../consumer-cap.md) | 2027-01-08 | An optional cap expires a consumer that holds too much of a node, and its opens fail until it is dropped | Partly superseded by [cap-mean-record-size](../cap-mean-record-size.md) |
+| [oversized-consumer-migration](../oversized-consumer-migration.md) | 2027-01-09 | An oversized change fails alone, and an upgrade that cannot fit is refused | Holds |
+| [cursors-after-a-fork](../cursors-after-a-fork.md) | 2027-01-09 | Giving up a history gives every consumer a new id | Holds |
+| [cursors-beyond-the-end](../cursors-beyond-the-end.md) | 2027-01-09 | An open resets a consumer whose cursor exceeds the settled end | Holds; three cases are open without tags |
+| [cursor-epoch-tags](../cursor-epoch-tags.md) | 2027-01-10 | From level 5 on, a cursor has a tag of its last record's epoch | Holds; a repeated epoch is open |
+| [consumer-in-repeated-epoch](../consumer-in-repeated-epoch.md) | 2027-01-09 | A running consumer detects an epoch with two openers. Consumers, tails and standbys query their logs after `trust-disks` | Holds; open if a takeover precedes that query |
+| [cursors-after-a-lossless-fork](../cursors-after-a-lossless-fork.md) | 2027-01-09 | Keeping cursors after a fork by comparing member ids made consumers skip records | Open; the attempt was reverted |
+| [unverified-consumer-reset](../unverified-consumer-reset.md) | 2027-01-09 | A node resets a consumer only after quorum reads show its cursor beyond the end | Holds |
+| [cap-mean-record-size](../cap-mean-record-size.md) | 2027-01-09 | The cap and the limits measure held records instead of estimating them from a mean | Holds |
+| [cap-stale-cursors](../cap-stale-cursors.md) | 2027-01-09 | An expiry rests on cursors and trim indexes that a quorum confirms | Holds |
+| [cap-open-segments](../cap-open-segments.md) | 2027-01-09 | Only segments that would otherwise be deleted count against a consumer | Holds |
+| [cap-overlapping-consumers](../cap-overlapping-consumers.md) | 2027-01-09 | Each consumer is charged for what it alone would hold | Holds |
+| [format-2-cursor-migration](../format-2-cursor-migration.md) | 2027-01-09 | Nodes copy the cursors of 0.2.0 before the cap applies | Holds |
+| [consumer-without-owner](../consumer-without-owner.md) | 2027-01-09 | An admin assigns a consumer that several principals may have registered | Holds |
+| [cursor-heap-limit](../cursor-heap-limit.md) | 2027-01-09 | Cursors count toward the replica limit, and a drop frees them | Holds |
+| [cursor-page-size](../cursor-page-size.md) | 2027-01-09 | A page of replica states counts its cursors | Holds |
+| [cursor-limit-deadlock](../cursor-limit-deadlock.md) | 2027-01-09 | Held segments do not count against the cursors that release them | Holds |
+| [cursors-after-upgrade](../cursors-after-upgrade.md) | 2027-01-09 | Cursors have their own budget beside the replica limit | Holds |
+| [refused-first-cursor](../refused-first-cursor.md) | 2027-01-09 | Stored cursors do not wait for a refused first cursor | Holds |
+| [join-copies-cursors](../join-copies-cursors.md) | 2027-01-09 | A join copies one range at a time, and waits where the heap is full | Holds |
+| [feed-partial-character](../feed-partial-character.md) | 2027-01-09 | The feed decodes only complete rows | Holds |
+| [feed-after-a-fork](../feed-after-a-fork.md) | 2027-01-09 | The feed skips a repeated payment only if its file has the same row | Holds |
+| [watch-lost-on-disconnect](../watch-lost-on-disconnect.md) | 2027-01-09 | A channel with only watches reconnects | Holds |
+| [watch-without-right](../watch-without-right.md) | 2027-01-09 | Nodes refuse a consumer's watch or listing instead of filtering it | Holds |
+| [watch-limit](../watch-limit.md) | 2027-01-09 | A consumer whose watches are refused fails and names the limit | Holds |
+| [subscription-limit-blocks-commits](../subscription-limit-blocks-commits.md) | 2027-01-09 | Calls, subscriptions and watches have separate shares of a node's limit | Holds |
+| [commit-beyond-end](../commit-beyond-end.md) | 2027-01-09 | A commit is accepted only up to a proven end | Holds |
+| [unknown-lag-shown-as-zero](../unknown-lag-shown-as-zero.md) | 2027-01-09 | A lag query fails for an expired consumer or an unreadable prefix | Holds |

@@ -1,0 +1,22 @@
+# Measurements
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [load-generator](../load-generator.md) | 2027-01-06 | The generator runs an open loop, counts failures as infinite latency and verifies what it reads | Holds |
+| [bench-scripts](../bench-scripts.md) | 2027-01-08 | One entry point and one list of faults for the scripts; why maxima were infinite without a failure | Holds |
+| [benchmark-method](../benchmark-method.md) | 2027-01-08 | The generator adds no pauses of its own, and each phase has a bare TCP baseline | Holds |
+| [append-stages](../append-stages.md) | 2027-01-08 | The client attributes an append's latency to its stages | Holds |
+| [bookkeeper-comparison](../bookkeeper-comparison.md) | 2027-01-06 | How BookKeeper is driven and tuned under the same generator | Holds |
+| [baseline](../baseline.md) | 2027-01-06 | The first version did not sustain 200,000 records/s | Holds |
+| [release-figures](../release-figures.md) | 2027-01-08 | The figures of 0.1 on one machine | Superseded by [figures-0.2](../figures-0.2.md) |
+| [figures-0.2](../figures-0.2.md) | 2027-01-08 | The figures of 0.2 on one machine, with those of replay, repair and one store | Figures superseded by [the manual](../../docs/reference/performance.md) |
+| [figures-0.3](../figures-0.3.md) | 2027-01-08 | 0.3 alternating with 0.2.0, the first version and BookKeeper on one machine. Against 0.2.0 it leaves a slow path, but has a higher p99 at 400,000 records/s and at the start of a zone loss, and is usually overloaded at 550,000 | The last two sections hold |
+| [healing-figures](../healing-figures.md) | 2027-01-08 | The healing times of builds before append frames | Figures superseded by [the manual](../../docs/internals/membership.md) |
+| [fault-latency](../fault-latency.md) | 2027-01-08 | Heap growth, deoptimization and cluster states set the latency during faults. A zone loss still missed 10 ms | Holds |
+| [cluster-scale](../cluster-scale.md) | 2027-01-06 | 36 nodes carried 1.2M records/s, but the network's own floor was above the latency target | Partly superseded by [cluster-tail-latency](../cluster-tail-latency.md) |
+| [batched-transitions](../batched-transitions.md) | 2027-01-08 | Another node writes starts, joins and barriers in batches. 288 real nodes still missed the target for their start | Partly superseded by [cold-start](../cold-start.md) |
+| [cold-start](../cold-start.md) | 2027-01-09 | Timeouts multiplied the work of cold JVMs. With a fix, 288 nodes voted after 14.6 s, but 200,000 records/s overloaded them | Holds |
+| [cluster-size](../cluster-size.md) | 2027-01-08 | Fewer pings, probes and polls. CPU time per record is within 5% from 9 to 36 nodes, but 144 overloaded their writers | Holds |
+| [full-load-0.3](../full-load-0.3.md) | 2027-01-08 | 36 nodes carried 1.2M records/s through a zone loss, with a worst p99 of 145 ms beside a probe of 63. 288 nodes needed 72 s to start | Partly superseded by [cold-start](../cold-start.md) |
+| [cluster-tail-latency](../cluster-tail-latency.md) | 2027-01-06 | Runs on separate machines, with each writer's latency set beside its hosts' stolen CPU time and retransmissions | Figures superseded by [the manual](../../docs/reference/performance-cluster.md) |
+| [costs-0.3.1](../costs-0.3.1.md) | 2027-01-09 | What the fixes of 0.3.1 cost in speed, availability and formats | Holds |

@@ -1,0 +1,15 @@
+# Ownership and handovers
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [standby-wait-during-replay](../standby-wait-during-replay.md) | 2027-01-09 | A standby's waits fail only after its tail and its replay have ended | Holds |
+| [ledger-stale-error](../ledger-stale-error.md) | 2027-01-09 | The ledger reports an out-of-order number only after it has verified its ownership | Holds |
+| [ledger-request-encoding](../ledger-request-encoding.md) | 2027-01-10 | The ledger reads and prints only UTF-8 | Holds |
+| [ledger-large-snapshot](../ledger-large-snapshot.md) | 2027-01-09 | Snapshots span records, and an unresolved payment is UNKNOWN, not ERROR | Holds |
+| [blocking-release](../blocking-release.md) | 2027-01-09 | A takeover starts beside its release, which may block | Partly superseded by [skipped-releases](../skipped-releases.md) |
+| [skipped-releases](../skipped-releases.md) | 2027-01-09 | An owner that answers after a failed release gets every further release | Holds |
+| [handover-running-handler](../handover-running-handler.md) | 2027-01-09 | A handover fails only after its last handler call | Holds |
+| [closed-standby-fences](../closed-standby-fences.md) | 2027-01-09 | Closing a standby aborts an open that has not started to fence | Holds |
+| [handover-remaining-turns](../handover-remaining-turns.md) | 2027-01-09 | A release's failure or timeout itself starts the remaining turns | Holds |
+| [release-holds-open-permit](../release-holds-open-permit.md) | 2027-01-09 | An open that waits for a release holds no permit | Holds |
+| [scope-leaks-permits](../scope-leaks-permits.md) | 2027-01-09 | Ending a scope releases the resources of its descendants | Holds |

@@ -1,0 +1,24 @@
+# Verification
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [known-failures](../known-failures.md) | 2027-01-06 | The failures of comparable systems, each with its test | Holds |
+| [history-checker](../history-checker.md) | 2027-01-06 | Opens sorted by epoch determine a log, so real histories are checked without a search | Holds |
+| [old-state-faults](../old-state-faults.md) | 2027-01-08 | The fault runner injects rollbacks, read errors and missing files, which exposed the losses of 0.1.0 | Holds |
+| [multi-machine-faults](../multi-machine-faults.md) | 2027-01-06 | Twelve fault runs on separate machines with real power loss, and the faults that they found | Holds |
+| [promise-check-0.3](../promise-check-0.3.md) | 2027-01-08 | Five independent checks, with fault runs on separate machines and upgrades, showed no violation in a history. The checks found a lease that let a fenced writer commit, and an audit log without fsync | Holds |
+| [simulator-bugs](../simulator-bugs.md) | 2027-01-06 | The bugs that the simulator found before version 0.3 | Holds |
+| [simulator-bugs-0.3](../simulator-bugs-0.3.md) | 2027-01-08 | The bugs that it found in version 0.3 | Holds |
+| [simulator-fault-coverage](../simulator-fault-coverage.md) | 2027-01-08 | 250,000 seeds had missed real losses because of missing faults and exemptions. It lists what is simulated | Partly superseded by [outage-sequences](../outage-sequences.md) |
+| [outage-sequences](../outage-sequences.md) | 2027-01-08 | Overlapping outages with a progress check found 165 stalls and two losses in 3,000 sequences of the old membership rule | Holds |
+| [mutation-check](../mutation-check.md) | 2027-01-06 | The simulator catches deliberate mistakes in the production code, the first 39 within 800 seeds | Holds |
+| [scale-simulation](../scale-simulation.md) | 2027-01-06 | With 300 nodes and 1,000 writers, the first limit was the fan-out of cluster state changes | Partly superseded by [state-deltas](../state-deltas.md) and [cluster-size](../cluster-size.md) |
+| [final-review](../final-review.md) | 2027-01-06 | Reviews of the first release found faults with libraries and harmful requests, but no wrong answer | Holds |
+| [speed-review](../speed-review.md) | 2027-01-08 | A review and instrumented runs of the speed changes of 0.2 found two stalls of opens, but no wrong answer | Partly superseded by [node-deletions](../node-deletions.md) and [client-thread-count](../client-thread-count.md) |
+| [flaky-tests](../flaky-tests.md) | 2027-01-08 | The races behind tests that failed rarely, and what still depends on speed | Holds |
+| [manual-trial](../manual-trial.md) | 2027-01-08 | An application written from the manual alone worked, and showed gaps in the manual | Holds |
+| [core-size](../core-size.md) | 2027-01-08 | A search for code to delete found 700 lines. The rejected candidates, and the script that counts lines and tuning constants | Holds |
+| [simulated-initialization](../simulated-initialization.md) | 2027-01-09 | The simulated operator initializes again only on the advice of the rebuild command | Holds |
+| [moving-logs-in-a-memory-test](../moving-logs-in-a-memory-test.md) | 2027-01-09 | A test waited for records that a moving log does not send | Holds |
+| [oracle-after-an-undone-rebuild](../oracle-after-an-undone-rebuild.md) | 2027-01-09 | A rebuild's requirement applies only to its own history | Holds |
+| [two-failing-seeds](../two-failing-seeds.md) | 2027-01-10 | Two of 105,000 fresh seeds fail, for unknown causes | Open |
