@@ -4,9 +4,12 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.Vote;
+import io.puffinwal.protocol.Cursors;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ResetConsumers;
 import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.StoreCursorsResponse;
 import java.util.List;
 
@@ -19,8 +22,7 @@ public final class ConsumerReset extends QuorumCall<StoreCursorsResponse> {
   private final Runnable onFinished;
 
   /** {@code onFinished} also runs if the voters refuse the request, as version 0.3.0 does. */
-  public ConsumerReset(
-      ClusterView cluster, Scope operation, ResetConsumers request, Runnable onFinished) {
+  ConsumerReset(ClusterView cluster, Scope operation, ResetConsumers request, Runnable onFinished) {
     super(
         cluster,
         operation.createChild(refusal -> onFinished.run()),
@@ -28,6 +30,31 @@ public final class ConsumerReset extends QuorumCall<StoreCursorsResponse> {
         StoreCursorsResponse.class);
     this.request = request;
     this.onFinished = onFinished;
+  }
+
+  /**
+   * R26: resets the consumers whose cursors exceed {@code settledEnd}, and would skip the records
+   * that replace lost ones. An open's {@code grants} preceded its committed entry, so their cursors
+   * count only records of earlier epochs.
+   */
+  public static void resetLostCursors(
+      ClusterView cluster,
+      Scope operation,
+      QuorumLogId metadataLogId,
+      List<Vote<StatusResponse>> grants,
+      long settledEnd,
+      Runnable onFinished) {
+    Cursors cursors = Cursors.NONE;
+    for (Vote<StatusResponse> grant : grants) {
+      cursors = cursors.mergeWith(grant.response().state().cursors());
+    }
+    List<Long> consumerIds = cursors.listIdsAbove(settledEnd);
+    if (consumerIds.isEmpty()) {
+      onFinished.run();
+    } else {
+      var request = new ResetConsumers(metadataLogId, consumerIds);
+      new ConsumerReset(cluster, operation, request, onFinished).start();
+    }
   }
 
   @Override

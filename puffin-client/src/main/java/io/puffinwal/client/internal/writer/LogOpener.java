@@ -1,7 +1,6 @@
 package io.puffinwal.client.internal.writer;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.PuffinException;
@@ -9,25 +8,19 @@ import io.puffinwal.client.internal.append.LogClock;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.consumer.ConsumerReset;
-import io.puffinwal.client.internal.quorum.AppendCall;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.quorum.QuorumBackoff;
 import io.puffinwal.client.internal.quorum.QuorumCall;
-import io.puffinwal.client.internal.quorum.SegmentRecovery;
 import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.client.internal.quorum.TailQuery;
-import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.client.internal.quorum.Vote;
-import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.message.ResetConsumers;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
@@ -43,8 +36,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R9: seals the metadata log, recovers its open segment and commits the first entry of the new
- * epoch, which is also the metadata log's epoch marker. Not thread-safe.
+ * R9: opens a log in four steps, and repeats them at a higher epoch after a refusal. Not
+ * thread-safe.
+ *
+ * <ol>
+ *   <li>Seal the metadata log.
+ *   <li>Seal the open segment ({@link TailSettlement#sealSegment}).
+ *   <li>Settle its tail ({@link TailSettlement#settleTail}).
+ *   <li>Commit the first entry of the epoch, which is also the metadata log's epoch marker.
+ * </ol>
  */
 final class LogOpener {
   /** Asks the opener to choose the epoch. */
@@ -63,6 +63,7 @@ final class LogOpener {
   private final QuorumLogId metadataLogId;
   private final long requestedEpoch;
   private final long ownerId;
+  private final RestoredEpochs restoredEpochs;
 
   /** Runs step 2, the first that fences an existing log's owner. To the nodes it is a delay. */
   private final Executor fenceBarrier;
@@ -73,9 +74,6 @@ final class LogOpener {
 
   /** A quorum's promise at the start, so every open at a higher epoch is concurrent. */
   private long initialPromise;
-
-  /** The Unix time of the first granted seal, so that every attempt skips to the same epoch. */
-  private long firstSealMillis = Long.MAX_VALUE;
 
   /** The last decoded entry. The refusals and the grants usually carry the same one. */
   private MetadataEntry decodedEntry = MetadataEntry.NONE;
@@ -96,11 +94,10 @@ final class LogOpener {
     this.onOpened = onOpened;
     cluster = context.cluster();
     metadataLogId = cluster.getState().getMetadataLogId(name);
-    ownerId = generateOwnerId();
-  }
-
-  private long generateOwnerId() {
-    return cluster.getLoop().getRandom().nextLong() | 1;
+    ownerId = TailSettlement.generateOwnerId(cluster);
+    restoredEpochs =
+        new RestoredEpochs(
+            cluster.getSettings(), name, /* hasToken= */ requestedEpoch != ANY_EPOCH);
   }
 
   /** A seal at epoch 1 opens a new log at once, and returns an existing log's promises. */
@@ -111,11 +108,6 @@ final class LogOpener {
         .requestConfirmations(
             cluster.getAppendRoute(context.placement().choosePartition(metadataLogId)));
     new Attempt(Math.max(1, requestedEpoch)).start();
-  }
-
-  /** Returns null unless this client restores the log. */
-  private @Nullable Long findFirstSequence() {
-    return cluster.getSettings().firstSequences().get(metadataLogId.name().toString());
   }
 
   private boolean canRetryAbove(long promise) {
@@ -152,20 +144,17 @@ final class LogOpener {
    */
   private final class Attempt extends QuorumCall<StatusResponse> {
     private final long epoch;
+    private final long startNanos;
+    private final TailSettlement tail;
     private long tombstoneGeneration;
 
-    /** Starts anew for each epoch, so the winner of a race waits less than the losers. */
-    private final Backoff recoveryBackoff = QuorumBackoff.createBackoff();
+    /** The quorum of step 1, or empty until it has granted the epoch. */
+    private List<Vote<StatusResponse>> grants = List.of();
 
     /** The entry from which this epoch's first one derives. */
     private MetadataEntry donorEntry = MetadataEntry.NONE;
 
-    private Cursors grantedCursors = Cursors.NONE;
-
-    private @Nullable SegmentRecovery recovery;
-    private boolean isSealed;
     private long continuityLossCount;
-    private final long startNanos;
     private @Nullable LogClock clock;
 
     Attempt(long epoch) {
@@ -176,6 +165,7 @@ final class LogOpener {
           StatusResponse.class);
       this.epoch = epoch;
       startNanos = cluster.getLoop().getNanoTime();
+      tail = new TailSettlement(cluster, scope, metadataLogId, epoch, ownerId);
       tombstoneGeneration = cluster.getState().tombstoneGeneration();
     }
 
@@ -189,18 +179,25 @@ final class LogOpener {
       return TailQuery.hasIntactEntry(metadataLogId, response.state());
     }
 
+    /** Step 1. */
     @Override
     protected void evaluateVotes(List<Vote<StatusResponse>> votes) {
       long promise = StatusCall.getMaxPromise(votes);
-      if (promise <= epoch && isSealed) {
+      if (promise <= epoch && !grants.isEmpty()) {
         return;
       }
       if (promise <= epoch && isQuorum(votes, vote -> vote.result() == Result.OK)) {
-        isSealed = true;
         continuityLossCount = cluster.getContinuity().getLossCount();
         votes.removeIf(vote -> vote.result() != Result.OK);
+        grants = votes;
         tombstoneGeneration = StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes);
-        startClock(votes);
+        ReferenceClock.findEpochClock(
+            context,
+            scope,
+            new GetStatus(metadataLogId, tombstoneGeneration),
+            startNanos,
+            grants,
+            this::handleGrantedEpoch);
       } else if (!canRetryAbove(promise) || (promise > epoch && hasLostRace(votes))) {
         if (votes.stream().anyMatch(vote -> vote.result() != Result.OK)) {
           scope.fail(new FencedException(metadataLogId.name().toString(), epoch, promise));
@@ -235,7 +232,7 @@ final class LogOpener {
           () -> {
             Attempt next = operation.isEnded() ? null : abandonFor(promise);
             if (next != null && segment != null) {
-              next.sealSegment(segment, confirmedGeneration);
+              next.tail.sealSegment(segment, confirmedGeneration);
             }
           });
     }
@@ -253,68 +250,109 @@ final class LogOpener {
       return decodedEntry;
     }
 
-    /** Starts the recovery of {@code segment} unless it is running, and stops that of any other. */
-    private SegmentRecovery sealSegment(Segment segment, long confirmedGeneration) {
-      QuorumLogId id = segment.getId(metadataLogId.name());
-      if (recovery != null && recovery.getId().equals(id)) {
-        return recovery;
+    private void handleGrantedEpoch(LogClock epochClock) {
+      clock = epochClock;
+      MetadataEntry entry = decodeEntry(StatusCall.selectDonor(grants));
+      if (entry == null) {
+        return;
       }
-      return startRecovery(new Seal(id, epoch, ownerId, confirmedGeneration));
-    }
-
-    private SegmentRecovery startRecovery(Seal seal) {
-      if (recovery != null) {
-        recovery.finish();
-      }
-      var lease =
-          new TombstoneGenerationLease(
-              cluster,
-              scope,
-              metadataLogId,
-              epoch,
-              seal.confirmedTombstoneGeneration(),
-              donor -> false,
-              this::handleRenewedLease);
-      recovery = new SegmentRecovery(cluster, scope, seal, lease);
-      recovery.start();
-      return recovery;
-    }
-
-    private void handleRenewedLease() {
-      if (recovery != null) {
-        recovery.handleRenewedLease();
+      donorEntry = entry;
+      long minEpoch = restoredEpochs.computeMinEpoch(entry, epochClock.startMillis());
+      if (epoch >= minEpoch) {
+        settleOpenSegment(
+            new Opening(epochClock.startMillis(), grants.get(0).response().principal()));
+      } else if (requestedEpoch == ANY_EPOCH) {
+        abandonFor(minEpoch - 1);
+      } else {
+        scope.fail(new FencedException(metadataLogId.name().toString(), epoch, minEpoch - 1));
       }
     }
 
-    /**
-     * R25: a recovery epoch does not fence this opener, which recovers the segment again above it.
-     */
-    private void recoverTail(
-        SegmentRecovery current, Position knownCommit, Consumer<Position> onSettled) {
-      current.recoverTail(
-          knownCommit,
-          onSettled,
-          promise -> {
-            if (!RecoveryEpochs.isRecoveryEpoch(promise) || promise == Long.MAX_VALUE) {
-              scope.fail(AppendCall.createFencedException(current.getId(), epoch, promise));
-              return;
-            }
-            Seal seal =
-                new Seal(
-                    current.getId(),
-                    RecoveryEpochs.computeNextEpoch(promise),
-                    generateOwnerId(),
-                    tombstoneGeneration);
-            scope.recordProblem(
-                "concurrent recoveries keep sealing the segment: segment=" + seal.id());
-            recoveryBackoff.scheduleRetry(
-                cluster.getLoop(),
-                () -> {
-                  if (!scope.isEnded()) {
-                    recoverTail(startRecovery(seal), knownCommit, onSettled);
-                  }
-                });
-          });
+    private Position getGrantedCommit() {
+      Position commit = Position.ZERO;
+      for (Vote<StatusResponse> grant : grants) {
+        commit = Position.max(commit, grant.response().state().commit());
+      }
+      return commit;
+    }
+
+    /** Steps 2 and 3. */
+    private void settleOpenSegment(Opening opening) {
+      ReplicaState donor = StatusCall.selectDonor(grants);
+      MetadataEntry entry =
+          donor.entry().length == 0 ? restoredEpochs.createInitialEntry(donorEntry) : donorEntry;
+      // Deleting now lets the new entry drop the segments, even if every writer is short-lived.
+      SegmentCleaner cleaner = new SegmentCleaner(cluster, metadataLogId.name());
+      if (getGrantedCommit().equals(donor.position())) {
+        entry = entry.confirmTruncation(entry.truncationPoint());
+        cleaner.deleteSegments(entry);
+      }
+      MetadataEntry previous = entry;
+      tail.settleTail(
+          previous,
+          tombstoneGeneration,
+          end ->
+              new EntryCompactor(
+                      cluster,
+                      scope,
+                      metadataLogId,
+                      tombstoneGeneration,
+                      cleaner,
+                      createFirstEntry(previous, cleaner, end, opening),
+                      compacted -> commitEntry(compacted, donor.position().end() + 1))
+                  .start());
+    }
+
+    /** Closes the open segment of {@code previous} at {@code end}, and adds this epoch's. */
+    private MetadataEntry createFirstEntry(
+        MetadataEntry previous, SegmentCleaner cleaner, Position end, Opening opening) {
+      Segment segment = previous.findOpenSegment();
+      long startSequence = segment == null ? previous.truncationPoint() : segment.startSequence();
+      int partition = context.placement().choosePartition(metadataLogId);
+      // The entry may be from an opener that knew a later cluster state.
+      boolean hasTimestamps =
+          previous.opening().isKnown()
+              || cluster.getState().featureLevel() >= Release.TIMESTAMP_FEATURE_LEVEL;
+      MetadataEntry next =
+          cleaner
+              .removeDeleted(previous)
+              .confirmTruncation(
+                  segment == null ? 0 : segment.getTruncationPoint(end.truncationIndex()))
+              .raiseTimestamp(segment == null ? 0 : tail.getMaxTimestampMillis())
+              .startEpoch(
+                  epoch,
+                  ownerId,
+                  startSequence + end.end(),
+                  end.epoch(),
+                  partition,
+                  hasTimestamps ? opening : Opening.UNKNOWN)
+              .expireOutcomes(
+                  Instant.ofEpochMilli(opening.timeMillis()),
+                  cluster.getSettings().outcomeRetention());
+      return restoredEpochs.updateReservation(previous, next);
+    }
+
+    /** Step 4. */
+    private void commitEntry(MetadataEntry entry, long entryEnd) {
+      Position position = new Position(epoch, entryEnd);
+      MetadataLogWriter.appendEntry(
+          cluster,
+          scope.createChild(this::handleEntryFailure),
+          metadataLogId,
+          entry,
+          position,
+          getGrantedCommit(),
+          () -> {
+            finish();
+            ConsumerReset.resetLostCursors(
+                cluster,
+                scope,
+                metadataLogId,
+                grants,
+                entry.epochStartSequence(),
+                () -> finishOpen(entry, position));
+          },
+          (reservationGrants, reservedEnd) -> repeatEntry(entry, reservationGrants, reservedEnd));
     }
 
     /** A replica's refusal of the entry can overtake its response to the seal. */
@@ -323,170 +361,6 @@ final class LogOpener {
         abandonFor(fenced.getFencingEpoch());
       } else {
         scope.fail(cause);
-      }
-    }
-
-    private void startClock(List<Vote<StatusResponse>> grants) {
-      ClockEstimate estimate =
-          ClockEstimate.computeEstimate(context, startNanos, grants, route.getQuorumSize());
-      Consumer<ClockEstimate> onEstimate =
-          result -> {
-            if (result.isConclusive()) {
-              context.referenceClock().recordEstimate(result.clock());
-            }
-            recoverLog(grants, result.clock());
-          };
-      Instant referenceTime = context.referenceClock().findCurrentTime();
-      if (estimate.isConclusive()) {
-        onEstimate.accept(estimate);
-      } else if (estimate.hasQuorum() && referenceTime != null) {
-        // The grants still bound the result, in case the monotonic clock has stopped or stepped.
-        recoverLog(
-            grants,
-            ClockEstimate.computeEstimate(
-                    context, referenceTime, startNanos, grants, route.getQuorumSize())
-                .clock());
-      } else {
-        GetStatus request = new GetStatus(metadataLogId, tombstoneGeneration);
-        new ClockQuery(context, scope, request, onEstimate).start();
-      }
-    }
-
-    private void recoverLog(List<Vote<StatusResponse>> grants, LogClock epochClock) {
-      ReplicaState donor = StatusCall.selectDonor(grants);
-      Position commit = Position.ZERO;
-      for (Vote<StatusResponse> grant : grants) {
-        commit = Position.max(commit, grant.response().state().commit());
-        grantedCursors = grantedCursors.mergeWith(grant.response().state().cursors());
-      }
-      MetadataEntry entry = decodeEntry(donor);
-      if (entry == null) {
-        return;
-      }
-      donorEntry = entry;
-      firstSealMillis = Math.min(firstSealMillis, epochClock.startMillis());
-      boolean hasToken = requestedEpoch != ANY_EPOCH;
-      long minEpoch = RestoredEpochs.computeMinEpoch(entry, hasToken, firstSealMillis);
-      if (epoch < minEpoch && findFirstSequence() == null) {
-        if (hasToken) {
-          scope.fail(new FencedException(metadataLogId.name().toString(), epoch, minEpoch - 1));
-        } else {
-          abandonFor(minEpoch - 1);
-        }
-        return;
-      }
-      if (donor.entry().length == 0) {
-        // A new log starts like one that was deleted at its first sequence.
-        long sequence = requireNonNullElse(findFirstSequence(), 0L);
-        entry = entry.deleteLog(sequence).confirmTruncation(sequence);
-      }
-      // Deleting now lets the new entry drop the segments, even if every writer is short-lived.
-      SegmentCleaner cleaner = new SegmentCleaner(cluster, metadataLogId.name());
-      if (commit.equals(donor.position())) {
-        entry = entry.confirmTruncation(entry.truncationPoint());
-        cleaner.deleteSegments(entry);
-      }
-      clock = epochClock;
-      recoverSegment(
-          entry,
-          cleaner,
-          new Opening(epochClock.startMillis(), grants.get(0).response().principal()),
-          donor.position().end() + 1,
-          commit);
-    }
-
-    private void recoverSegment(
-        MetadataEntry entry,
-        SegmentCleaner cleaner,
-        Opening opening,
-        long entryEnd,
-        Position commit) {
-      Segment segment = entry.findOpenSegment();
-      long startSequence = segment == null ? entry.truncationPoint() : segment.startSequence();
-      Consumer<Position> onSettled =
-          end -> {
-            // A retry at a recovery epoch may find the marker of a later owner, which no entry of
-            // this epoch may name.
-            if (end.epoch() > epoch && !RecoveryEpochs.isRecoveryEpoch(end.epoch())) {
-              scope.fail(AppendCall.createFencedException(metadataLogId, epoch, end.epoch()));
-              return;
-            }
-            int partition = context.placement().choosePartition(metadataLogId);
-            // The entry may be from an opener that knew a later cluster state.
-            boolean hasTimestamps =
-                entry.opening().isKnown()
-                    || cluster.getState().featureLevel() >= Release.TIMESTAMP_FEATURE_LEVEL;
-            MetadataEntry next =
-                cleaner
-                    .removeDeleted(entry)
-                    .confirmTruncation(
-                        segment == null ? 0 : segment.getTruncationPoint(end.truncationIndex()))
-                    .raiseTimestamp(
-                        segment == null ? 0 : requireNonNull(recovery).getMaxTimestampMillis())
-                    .startEpoch(
-                        epoch,
-                        ownerId,
-                        startSequence + end.end(),
-                        end.epoch(),
-                        partition,
-                        hasTimestamps ? opening : Opening.UNKNOWN)
-                    .expireOutcomes(
-                        Instant.ofEpochMilli(opening.timeMillis()),
-                        cluster.getSettings().outcomeRetention());
-            new EntryCompactor(
-                    cluster,
-                    scope,
-                    metadataLogId,
-                    tombstoneGeneration,
-                    cleaner,
-                    RestoredEpochs.updateReservation(
-                        entry,
-                        next,
-                        findFirstSequence(),
-                        cluster
-                            .getSettings()
-                            .lastSourceEpochs()
-                            .get(metadataLogId.name().toString())),
-                    compacted -> commitEntry(compacted, entryEnd, commit))
-                .start();
-          };
-      if (segment == null) {
-        onSettled.accept(Position.ZERO);
-      } else {
-        recoverTail(
-            sealSegment(segment, tombstoneGeneration),
-            segment.getCommit(entry.committedTruncationPoint()),
-            onSettled);
-      }
-    }
-
-    private void commitEntry(MetadataEntry entry, long entryEnd, Position commit) {
-      Position position = new Position(epoch, entryEnd);
-      MetadataLogWriter.appendEntry(
-          cluster,
-          scope.createChild(this::handleEntryFailure),
-          metadataLogId,
-          entry,
-          position,
-          commit,
-          () -> {
-            finish();
-            resetLostCursors(entry.epochStartSequence(), () -> finishOpen(entry, position));
-          },
-          (grants, reservedEnd) -> repeatEntry(entry, grants, reservedEnd, commit));
-    }
-
-    /**
-     * R26: the grants preceded this epoch's committed entry, so their cursors count only records of
-     * earlier epochs. One beyond {@code settledEnd} would skip the records that replace lost ones.
-     */
-    private void resetLostCursors(long settledEnd, Runnable onFinished) {
-      List<Long> consumerIds = grantedCursors.listIdsAbove(settledEnd);
-      if (consumerIds.isEmpty()) {
-        onFinished.run();
-      } else {
-        var request = new ResetConsumers(metadataLogId, consumerIds);
-        new ConsumerReset(cluster, scope, request, onFinished).start();
       }
     }
 
@@ -514,11 +388,11 @@ final class LogOpener {
      * of an earlier epoch is irrelevant: the seal's grants included all that those can commit.
      */
     private void repeatEntry(
-        MetadataEntry entry, List<Vote<StatusResponse>> grants, long reservedEnd, Position commit) {
-      ReplicaState donor = StatusCall.selectDonor(grants);
+        MetadataEntry entry, List<Vote<StatusResponse>> reservationGrants, long reservedEnd) {
+      ReplicaState donor = StatusCall.selectDonor(reservationGrants);
       MetadataEntry latest = donor.position().epoch() < epoch ? donorEntry : decodeEntry(donor);
       if (entry.equals(latest) || donorEntry.equals(latest)) {
-        commitEntry(entry, reservedEnd, commit);
+        commitEntry(entry, reservedEnd);
       } else if (latest != null) {
         handleEntryFailure(new FencedException(metadataLogId.name().toString(), epoch, epoch));
       }

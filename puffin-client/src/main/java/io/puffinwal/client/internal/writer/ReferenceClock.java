@@ -2,8 +2,14 @@ package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.internal.append.LogClock;
 import io.puffinwal.client.internal.append.SteadyClock;
+import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.quorum.Vote;
+import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.StatusResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +25,36 @@ final class ReferenceClock {
 
   ReferenceClock(SteadyClock steadyClock) {
     this.steadyClock = steadyClock;
+  }
+
+  /** Passes the clock of a new epoch to {@code onClock}, after a query if it needs one. */
+  static void findEpochClock(
+      WriterContext context,
+      Scope scope,
+      GetStatus request,
+      long sentNanos,
+      List<Vote<StatusResponse>> grants,
+      Consumer<LogClock> onClock) {
+    int quorumSize = context.cluster().getControlRoute(request.id().partition()).getQuorumSize();
+    ClockEstimate estimate = ClockEstimate.computeEstimate(context, sentNanos, grants, quorumSize);
+    Consumer<ClockEstimate> onEstimate =
+        result -> {
+          if (result.isConclusive()) {
+            context.referenceClock().recordEstimate(result.clock());
+          }
+          onClock.accept(result.clock());
+        };
+    Instant referenceTime = context.referenceClock().findCurrentTime();
+    if (estimate.isConclusive()) {
+      onEstimate.accept(estimate);
+    } else if (estimate.hasQuorum() && referenceTime != null) {
+      // The grants still bound the result, in case the monotonic clock has stopped or stepped.
+      onClock.accept(
+          ClockEstimate.computeEstimate(context, referenceTime, sentNanos, grants, quorumSize)
+              .clock());
+    } else {
+      new ClockQuery(context, scope, request, onEstimate).start();
+    }
   }
 
   /** {@code estimate} must be conclusive. */
