@@ -21,4 +21,4 @@
 | [simulated-initialization](../simulated-initialization.md) | 2027-01-09 | The simulated operator initializes again only on the advice of the rebuild command | Holds |
 | [moving-logs-in-a-memory-test](../moving-logs-in-a-memory-test.md) | 2027-01-09 | A test waited for records that a moving log does not send | Holds |
 | [oracle-after-an-undone-rebuild](../oracle-after-an-undone-rebuild.md) | 2027-01-09 | A rebuild's requirement applies only to its own history | Holds |
-| [two-failing-seeds](../two-failing-seeds.md) | 2027-01-10 | Two of 105,000 fresh seeds fail, for unknown causes | Open |
+| [two-failing-seeds](../two-failing-seeds.md) | 2027-01-10 | A disk without a cluster state keeps its rebuild promise | Holds |

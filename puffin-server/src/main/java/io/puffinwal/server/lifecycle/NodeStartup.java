@@ -490,11 +490,11 @@ public final class NodeStartup {
       return false;
     }
     refusal = null;
-    // Formatting requires a registered node, so this one has been removed since.
+    // Formatting requires a registered node, so this one has lost its registration since.
     if (node == null) {
       fail(
           new NodeSupersededException(
-              "The node is not registered, because it has been removed from the cluster",
+              "The node is not registered, because it has been removed from the cluster or a restore of ZooKeeper has undone its 'puffin node add'",
               nodeId,
               diskIncarnation));
     } else if (startHistory.isSuperseded(stored, node)) {

@@ -30,6 +30,21 @@ class RebuildPromiseTest {
   }
 
   @Test
+  void diskWithoutCopyKeepsThePromiseUntilTheRebuiltStateReplacesIt() {
+    diskValue = new byte[0];
+
+    openPromise().promiseVersion(VERSION, 0, () -> responseCount++);
+
+    assertThat(responseCount).isZero();
+    RebuildPromise restarted = openPromise();
+    assertThat(restarted.getVersion()).isEqualTo(VERSION);
+    assertThat(restarted.getCopy()).isEmpty();
+    assertThat(StoredClusterState.decodeCopy(diskValue)).isNull();
+    restarted.writeState(encodeRebuilt(VERSION), () -> {});
+    assertThat(diskValue).isEqualTo(encodeRebuilt(VERSION));
+  }
+
+  @Test
   void refusesVersionNearEarlierPromiseOrStateOrAboveMaximum() {
     RebuildPromise promise = openPromise();
     promise.promiseVersion(VERSION, 0, () -> {});
