@@ -8,6 +8,7 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Backoff;
+import io.puffinwal.server.quorum.QuorumRequest;
 import io.puffinwal.server.replica.NodeContext;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -10,6 +10,7 @@ import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.server.quorum.QuorumRequest;
 import io.puffinwal.server.replica.MetadataEntries;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.storage.MeasurementPrecision;

@@ -6,6 +6,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.server.quorum.QuorumRequest;
 import io.puffinwal.server.replica.MetadataEntries;
 import io.puffinwal.server.replica.NodeContext;
 import java.util.List;

@@ -4,19 +4,16 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
-import io.puffinwal.protocol.message.GetStatus;
-import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.message.Result;
-import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
-import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.quorum.QuorumRequest;
 import io.puffinwal.server.replica.ArchiveComparison;
 import io.puffinwal.server.replica.MetadataEntries;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.ReplicaTable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ConflictReporter implements ReplicaTable.ConflictListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConflictReporter.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final NodeContext context;
   private final Set<QuorumLogId> checkedSegmentIds = new HashSet<>();
@@ -52,7 +50,7 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
     if (id.isMetadataLog()) {
       stopPartition(id, left, right);
     } else if (checkedSegmentIds.add(id)) {
-      new SegmentCheck(id, _ -> stopPartition(id, left, right)).start();
+      checkSegment(id, _ -> stopPartition(id, left, right));
     }
   }
 
@@ -66,7 +64,7 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
           }
         };
     if (checkedSegmentIds.add(id)) {
-      new SegmentCheck(id, compareEnds).start();
+      checkSegment(id, compareEnds);
     }
   }
 
@@ -110,83 +108,42 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
     return state.withPartitions(partitions);
   }
 
-  /** One read of a segment's metadata log, which is repeated until a quorum answers. */
-  private final class SegmentCheck {
-    private final QuorumLogId segmentId;
-    private final Consumer<Segment> onInUse;
-    private final QuorumLogId metadataLogId;
-    private final Membership membership;
-    private ReplicaState latestState = ReplicaState.EMPTY;
-    private int missingVoteCount;
-    private boolean isFinished;
+  /** Reads the metadata log of {@code segmentId}, and repeats that until a quorum answers. */
+  private void checkSegment(QuorumLogId segmentId, Consumer<Segment> onInUse) {
+    QuorumRequest.readState(
+        context,
+        context.cluster().getState().getMetadataLogId(segmentId.name()),
+        TrafficClass.CONTROL,
+        metadataLog -> {
+          if (metadataLog == null) {
+            context.loop().schedule(RETRY_DELAY.toNanos(), () -> checkSegment(segmentId, onInUse));
+          } else {
+            checkedSegmentIds.remove(segmentId);
+            checkEntry(segmentId, metadataLog, onInUse);
+          }
+        });
+  }
 
-    SegmentCheck(QuorumLogId segmentId, Consumer<Segment> onInUse) {
-      this.segmentId = segmentId;
-      this.onInUse = onInUse;
-      ClusterState state = context.cluster().getState();
-      metadataLogId = state.getMetadataLogId(segmentId.name());
-      membership = state.getMembership(metadataLogId.partition());
-      missingVoteCount = membership.getQuorumSize();
+  /** If the segment's archive is unavailable, the replicas' next comparison repeats the check. */
+  private void checkEntry(
+      QuorumLogId segmentId, ReplicaState metadataLog, Consumer<Segment> onInUse) {
+    MetadataEntry entry = MetadataEntries.decodeEntry(metadataLog);
+    if (entry != null) {
+      MetadataEntries.createArchiveLoader(context, segmentId.name())
+          .loadArchives(
+              entry,
+              archive -> archive.containsEpoch(segmentId.epoch()),
+              loaded -> findUsedSegment(segmentId, loaded).ifPresent(onInUse));
     }
+  }
 
-    void start() {
-      for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
-        requestStatus(zoneIndex);
-      }
-      context.loop().schedule(NodePool.PEER_REQUEST_TIMEOUT.toNanos(), this::retryIfUnfinished);
-    }
-
-    private void requestStatus(int zoneIndex) {
-      context.requestPeer(
-          membership.members().get(zoneIndex).nodeId(),
-          TrafficClass.CONTROL,
-          new GetStatus(metadataLogId, 0),
-          message -> handleResponse(zoneIndex, message));
-    }
-
-    private void retryIfUnfinished() {
-      if (!isFinished) {
-        isFinished = true;
-        new SegmentCheck(segmentId, onInUse).start();
-      }
-    }
-
-    private void handleResponse(int zoneIndex, Message message) {
-      if (isFinished
-          || !(message instanceof StatusResponse response)
-          || response.result() != Result.OK
-          || !membership.isVote(zoneIndex, response.memberId(), response.generation())) {
-        return;
-      }
-      if (response.state().position().isAfter(latestState.position())) {
-        latestState = response.state();
-      }
-      if (--missingVoteCount == 0) {
-        isFinished = true;
-        checkedSegmentIds.remove(segmentId);
-        checkEntry();
-      }
-    }
-
-    /** If the segment's archive is unavailable, the replicas' next comparison repeats the check. */
-    private void checkEntry() {
-      MetadataEntry entry = MetadataEntries.decodeEntry(latestState);
-      if (entry != null) {
-        MetadataEntries.createArchiveLoader(context, segmentId.name())
-            .loadArchives(
-                entry,
-                archive -> archive.containsEpoch(segmentId.epoch()),
-                loaded -> findUsedSegment(loaded).ifPresent(onInUse));
-      }
-    }
-
-    private Optional<Segment> findUsedSegment(@Nullable MetadataEntry entry) {
-      return entry == null
-          ? Optional.empty()
-          : entry.segments().stream()
-              .filter(segment -> segment.getId(segmentId.name()).equals(segmentId))
-              .filter(segment -> !segment.isObsolete(entry.retainedSequence()))
-              .findFirst();
-    }
+  private static Optional<Segment> findUsedSegment(
+      QuorumLogId segmentId, @Nullable MetadataEntry entry) {
+    return entry == null
+        ? Optional.empty()
+        : entry.segments().stream()
+            .filter(segment -> segment.getId(segmentId.name()).equals(segmentId))
+            .filter(segment -> !segment.isObsolete(entry.retainedSequence()))
+            .findFirst();
   }
 }

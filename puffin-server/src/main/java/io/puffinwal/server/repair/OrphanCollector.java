@@ -13,6 +13,7 @@ import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.server.quorum.QuorumRequest;
 import io.puffinwal.server.replica.MetadataEntries;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -20,7 +21,6 @@ import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -112,11 +112,6 @@ final class OrphanCollector {
     Membership membership = context.cluster().getState().getMembership(id.partition());
     // A random zone in each cycle, because any one may be down.
     int zoneIndex = context.loop().getRandom().nextInt(membership.members().size());
-    requestState(id, membership, zoneIndex, onState);
-  }
-
-  private void requestState(
-      QuorumLogId id, Membership membership, int zoneIndex, Consumer<ReplicaState> onState) {
     String nodeId = membership.members().get(zoneIndex).nodeId();
     if (nodeId.equals(context.table().getNodeId())) {
       // Like a peer, this node answers only as a voter: any other state may be from a damaged disk.
@@ -219,32 +214,24 @@ final class OrphanCollector {
   }
 
   /**
-   * Runs {@code onConfirmed} if a quorum's entries still end with {@code segmentId}, so that it had
-   * not been deleted before this call. Once its tombstones have expired, a deleted segment can be
-   * recreated without its seal, and commit a truncation of a fenced writer.
+   * Runs {@code onConfirmed} if a quorum's latest entry still ends with {@code segmentId}, so that
+   * it had not been deleted before this call. Once its tombstones have expired, a deleted segment
+   * can be recreated without its seal, and commit a truncation of a fenced writer.
    */
   private void confirmOpenSegment(QuorumLogId segmentId, Runnable onConfirmed) {
-    ClusterState state = context.cluster().getState();
-    QuorumLogId id = state.getMetadataLogId(segmentId.name());
-    Membership membership = state.getMembership(id.partition());
-    BitSet confirmingZones = new BitSet();
-    for (int index = 0; index < membership.members().size(); index++) {
-      int zoneIndex = index;
-      requestState(
-          id,
-          membership,
-          zoneIndex,
-          metadataLog -> {
-            MetadataEntry entry = MetadataEntries.decodeEntry(metadataLog);
-            Segment open = entry == null ? null : entry.findOpenSegment();
-            if (open != null && open.getId(id.name()).equals(segmentId)) {
-              confirmingZones.set(zoneIndex);
-              if (confirmingZones.cardinality() == membership.getQuorumSize()) {
-                onConfirmed.run();
-              }
-            }
-          });
-    }
+    QuorumLogId id = context.cluster().getState().getMetadataLogId(segmentId.name());
+    QuorumRequest.readState(
+        context,
+        id,
+        TrafficClass.BULK,
+        metadataLog -> {
+          MetadataEntry entry =
+              metadataLog == null ? null : MetadataEntries.decodeEntry(metadataLog);
+          Segment open = entry == null ? null : entry.findOpenSegment();
+          if (open != null && open.getId(id.name()).equals(segmentId)) {
+            onConfirmed.run();
+          }
+        });
   }
 
   private void applyEntry(MetadataEntry entry, boolean isCommitted, List<Replica> segments) {

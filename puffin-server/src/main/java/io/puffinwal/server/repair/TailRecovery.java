@@ -5,21 +5,19 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.RecoveryEnds;
 import io.puffinwal.protocol.RecoveryEpochs;
-import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
-import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.server.quorum.VoteCounter;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -30,8 +28,6 @@ import java.util.function.Consumer;
  * relay then commits.
  */
 final class TailRecovery {
-  private record Grant(int zoneIndex, long memberId, long generation) {}
-
   /** A member's position never decreases, so it grants no recovery of an earlier one. */
   record Refusal(int zoneIndex, long memberId, Position position) {}
 
@@ -49,8 +45,8 @@ final class TailRecovery {
   /** The greatest of {@link #position} and the grants; only its truncation index may differ. */
   private Position tail;
 
-  /** The grants of the voters that have no later records than this one. */
-  private final List<Grant> grants = new ArrayList<>();
+  /** The positions of the granting voters, which have no later records than this one. */
+  private final VoteCounter<Position> grants;
 
   /** {@code promise} is the greatest that any voter has reported, and is below the maximum. */
   TailRecovery(
@@ -68,6 +64,7 @@ final class TailRecovery {
     id = replica.getId();
     position = replica.getState().position();
     tail = position;
+    grants = new VoteCounter<>(context, partition.getIndex());
     memberId = partition.getMemberId();
     seal =
         id.isMetadataLog()
@@ -81,8 +78,9 @@ final class TailRecovery {
 
   void start() {
     table.update(id, own -> ReplicaRules.applySeal(own, seal).state());
-    Grant ownGrant = new Grant(table.getZoneIndex(), memberId, partition.getGeneration());
-    context.durability().runWhenDurable(() -> context.loop().execute(() -> addGrant(ownGrant)));
+    long generation = partition.getGeneration();
+    Runnable addOwnGrant = () -> addGrant(table.getNodeId(), memberId, generation, position);
+    context.durability().runWhenDurable(() -> context.loop().execute(addOwnGrant));
     List<Member> members = partition.getMembership().members();
     for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
       if (zoneIndex != table.getZoneIndex() && members.get(zoneIndex).isVoter()) {
@@ -98,36 +96,28 @@ final class TailRecovery {
         .request(
             seal,
             TailCompleter.MAX_RECOVERY_DELAY,
-            response -> handleResponse(zoneIndex, response));
+            response -> handleResponse(zoneIndex, nodeId, response));
   }
 
-  private void handleResponse(int zoneIndex, Message message) {
+  private void handleResponse(int zoneIndex, String nodeId, Message message) {
     if (!(message instanceof StatusResponse response) || response.result() != Result.OK) {
       return;
     }
     if (response.state().position().withoutTruncation().isAfter(position)) {
       onRefusal.accept(new Refusal(zoneIndex, response.memberId(), position));
     } else {
-      tail = Position.max(tail, response.state().position());
       // The peer's state may rest on an expired tombstone.
       table.raiseTombstoneGeneration(response.tombstoneGeneration());
-      addGrant(new Grant(zoneIndex, response.memberId(), response.generation()));
+      addGrant(nodeId, response.memberId(), response.generation(), response.state().position());
     }
   }
 
-  private void addGrant(Grant grant) {
-    grants.add(grant);
-    ClusterState confirmed = context.cluster().getConfirmedState().findState();
-    if (confirmed == null || !isReplicaUnchanged()) {
-      return;
-    }
-    Membership membership = confirmed.getMembership(partition.getIndex());
-    long voteCount =
-        grants.stream()
-            .filter(vote -> membership.isVote(vote.zoneIndex, vote.memberId, vote.generation))
-            .count();
+  private void addGrant(String nodeId, long grantMemberId, long generation, Position granted) {
+    tail = Position.max(tail, granted);
+    grants.addResponse(nodeId, grantMemberId, generation, granted);
     // An entry's checksum covers its index, so a damaged entry must not get a new one.
-    if (voteCount >= membership.getQuorumSize()
+    if (isReplicaUnchanged()
+        && !grants.listQuorumVotes().isEmpty()
         && replica.getState().getEntryBatch().isIntact(id)) {
       Append marker =
           new Append(

@@ -7,8 +7,10 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.server.quorum.VoteCounter;
 import io.puffinwal.server.replica.NodeContext;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * R15: raises this node's tombstone generation to that of every voter of one partition. It then
@@ -24,7 +26,6 @@ final class TombstoneGenerationQuery {
   private final GetStatus request;
   private final Runnable onComplete;
   private int pendingCount;
-  private int answeredZoneMask;
 
   /** Any segment id yields the generation, so {@code name} need not belong to {@code partition}. */
   TombstoneGenerationQuery(
@@ -40,49 +41,46 @@ final class TombstoneGenerationQuery {
   }
 
   /**
-   * Retries until all voters and a majority of the members have answered. That majority shows that
-   * no later membership has other voters. Last voters count toward it, so that nodes whose joins
-   * wait for heap can still expire tombstones.
+   * Retries until all voters and a majority of the members have answered. Last voters count toward
+   * that majority, so that nodes whose joins wait for heap can still expire tombstones.
    */
   void sendRequests() {
-    Membership membership = context.cluster().getState().getMembership(request.id().partition());
-    boolean hasQuorum = membership.countVoters() >= membership.getQuorumSize();
+    VoteCounter<Long> counter = new VoteCounter<>(context, request.id().partition());
+    counter.addLocalResponse(context.table().getTombstoneGeneration());
     pendingCount = 1;
-    answeredZoneMask = 0;
-    for (int index = 0; index < membership.members().size(); index++) {
-      int zoneIndex = index;
-      Member member = membership.members().get(zoneIndex);
-      if (member.nodeId().equals(context.table().getNodeId())) {
-        answeredZoneMask |= 1 << zoneIndex;
-      } else if (member.isVoter() || !hasQuorum) {
-        pendingCount++;
-        voterRequests.sendRequest(
-            member.nodeId(), request, response -> handleResponse(membership, zoneIndex, response));
+    Membership membership = counter.findMembership();
+    if (membership != null) {
+      boolean hasQuorum = membership.countVoters() >= membership.getQuorumSize();
+      for (Member member : membership.members()) {
+        String nodeId = member.nodeId();
+        if (!nodeId.equals(context.table().getNodeId()) && (member.isVoter() || !hasQuorum)) {
+          pendingCount++;
+          voterRequests.sendRequest(
+              nodeId, request, response -> handleResponse(counter, nodeId, response));
+        }
       }
     }
-    finishStep(membership);
+    finishStep(counter);
   }
 
-  private void handleResponse(Membership membership, int zoneIndex, Message response) {
-    if (response instanceof StatusResponse status
-        && (membership.members().get(zoneIndex).isVoter()
-            ? membership.isVote(zoneIndex, status.memberId(), status.generation())
-            : status.generation() <= membership.getResponseGeneration())) {
-      context.table().raiseTombstoneGeneration(status.tombstoneGeneration());
-      answeredZoneMask |= 1 << zoneIndex;
+  private void handleResponse(VoteCounter<Long> counter, String nodeId, Message response) {
+    if (response instanceof StatusResponse status) {
+      counter.addResponse(
+          nodeId, status.memberId(), status.generation(), status.tombstoneGeneration());
     }
-    finishStep(membership);
+    finishStep(counter);
   }
 
-  private void finishStep(Membership membership) {
+  private void finishStep(VoteCounter<Long> counter) {
     if (--pendingCount > 0) {
       return;
     }
-    if ((membership.selectZones(Member::isVoter) & ~answeredZoneMask) == 0
-        && Integer.bitCount(answeredZoneMask) >= membership.getQuorumSize()) {
-      onComplete.run();
-    } else {
+    List<Long> tombstoneGenerations = counter.listResponsesOfAllVoters();
+    if (tombstoneGenerations.isEmpty()) {
       context.loop().schedule(RETRY_DELAY.toNanos(), this::sendRequests);
+    } else {
+      tombstoneGenerations.forEach(context.table()::raiseTombstoneGeneration);
+      onComplete.run();
     }
   }
 }

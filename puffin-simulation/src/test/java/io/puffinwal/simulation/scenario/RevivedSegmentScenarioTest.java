@@ -6,23 +6,27 @@ import io.puffinwal.client.LogRange;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.runtime.Delivery;
+import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 
 /**
  * R14, R15: a relay recreates a deleted segment after its tombstones have expired, and commits a
- * fenced writer's truncation in it. The faults only pause clients, and drop or delay messages.
+ * fenced writer's truncation in it.
  */
 class RevivedSegmentScenarioTest extends Scenario {
   private static final int RECORD_COUNT = 4;
@@ -35,6 +39,10 @@ class RevivedSegmentScenarioTest extends Scenario {
   private int segmentPartition;
   private SimulatedNode metadataVoter;
   private SimulatedNode segmentVoter;
+
+  /** The voter of the metadata log that does not receive the successor's entry. */
+  private SimulatedNode laggingVoter;
+
   private SimulatedWriter fencedWriter;
   private List<AppendHistory> appends;
 
@@ -42,13 +50,13 @@ class RevivedSegmentScenarioTest extends Scenario {
    * Leaves an empty open segment in a partition whose voter in zone A differs from the metadata
    * log's.
    */
-  @BeforeEach
-  void createLog() {
-    startCluster(createSettings(2).withPartitionCount(2));
+  private void createLog(int nodesPerZone) {
+    startCluster(createSettings(nodesPerZone).withPartitionCount(2));
     metadataPartition = cluster.getState().getMetadataLogId(LogName.of("ledger")).partition();
     segmentPartition = 1 - metadataPartition;
     metadataVoter = getVoter(metadataPartition, ZONE_A);
     segmentVoter = getVoter(segmentPartition, ZONE_A);
+    laggingVoter = metadataVoter;
     assertThat(segmentVoter).isNotSameAs(metadataVoter);
     fencedWriter = openWriter();
     appends = commitRecords(fencedWriter, RECORD_COUNT);
@@ -60,6 +68,7 @@ class RevivedSegmentScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void staleEntryAppliesNoTruncationOfARevivedSegment() {
+    createLog(2);
     reviveSegmentWithTruncation();
 
     // Each scan selects one zone for the entry and one for the open segment.
@@ -76,6 +85,7 @@ class RevivedSegmentScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void pausedReaderReportsNoTruncationOfARevivedSegment() {
+    createLog(2);
     SimulatedClient reader =
         cluster.startClient(ZONE_A, builder -> builder.setOperationTimeout(Duration.ofHours(1)));
     HeldMessages queries =
@@ -91,6 +101,62 @@ class RevivedSegmentScenarioTest extends Scenario {
     assertThat(waitForValue(range).startSequenceInclusive()).isZero();
   }
 
+  /**
+   * R23: only {@code metadataVoter} stores a state that a restore of the metadata store then
+   * removes. That state would count its stale entry together with a source of its substitute.
+   */
+  @RepeatedTest(SEED_COUNT)
+  void unconfirmedStateConfirmsNoTruncationOfARevivedSegment() {
+    createLog(3);
+    laggingVoter = getVoter(metadataPartition, ZONE_B);
+    forkMetadataVoter();
+    SimulatedNode substitute =
+        cluster.listZoneNodes(metadataVoter).stream()
+            .filter(node -> node != metadataVoter && node != segmentVoter)
+            .findFirst()
+            .orElseThrow();
+    cluster.moveVoter(metadataPartition, substitute);
+    waitUntil(() -> getVoter(metadataPartition, ZONE_A) == substitute && cluster.hasAllVoters());
+    reviveSegmentWithTruncation();
+
+    runMillis(60_000);
+
+    assertThat(appends).allMatch(append -> storesRecord(metadataVoter, append));
+  }
+
+  /** Afterwards {@code metadataVoter} exchanges only status requests with its peers. */
+  private void forkMetadataVoter() {
+    Host host = metadataVoter.getHost();
+    Predicate<Delivery> isStatusExchange =
+        Stream.of(
+                MessageType.HELLO,
+                MessageType.WELCOME,
+                MessageType.PING,
+                MessageType.STATE_NOTICE,
+                MessageType.GET_STATUS,
+                MessageType.STATUS_RESPONSE)
+            .map(Scenario::matchType)
+            .reduce(Predicate::or)
+            .orElseThrow();
+    dropMessages(
+        matchReceiver(metadataVoter)
+            .or(delivery -> delivery.sender().getHost().equals(host))
+            .and(isStatusExchange.negate()));
+    var backup = cluster.getMetadata().copyValues();
+    Runnable endOutage = cluster.getMetadata().addOutage(other -> !other.equals(host));
+    cluster.changeState(
+        state -> {
+          // R17 counts 256 changes as a join, so this generation follows the substitute's join.
+          List<Membership> partitions = new ArrayList<>(state.partitions());
+          partitions.set(metadataPartition, partitions.get(metadataPartition).withGeneration(1000));
+          return state.withPartitions(partitions);
+        });
+    runMillis(20);
+    cluster.getMetadata().addOutage(host::equals);
+    cluster.restoreMetadata(backup);
+    endOutage.run();
+  }
+
   private void reviveSegmentWithTruncation() {
     Predicate<Delivery> isWriterAppend =
         matchSender(fencedWriter.getClient())
@@ -103,9 +169,13 @@ class RevivedSegmentScenarioTest extends Scenario {
 
     // Anti-entropy copies a tombstone only over a replica, so segmentVoter must have none.
     Runnable resumeRepair = dropMessages(matchReceiver(segmentVoter).and(IS_REPAIR));
-    dropMessages(matchReceiver(metadataVoter).and(IS_REPAIR));
+    dropMessages(matchReceiver(laggingVoter).and(IS_REPAIR));
     SimulatedClient successor = startClient();
-    disconnect(successor, ZONE_A);
+    for (SimulatedNode node : List.of(metadataVoter, laggingVoter, segmentVoter)) {
+      Set<Host> hosts = Set.of(successor.getProcess().getHost(), node.getHost());
+      network.addPartition(
+          (source, destination) -> hosts.contains(source) && hosts.contains(destination));
+    }
     waitForValue(successor.openWriter(log, 0));
     waitUntil(() -> getSegmentState(ZONE_B).isDeleted() && getSegmentState(ZONE_C).isDeleted());
     killClient(successor);

@@ -1,4 +1,4 @@
-package io.puffinwal.server.hold;
+package io.puffinwal.server.quorum;
 
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
@@ -17,24 +17,21 @@ import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** R17: one attempt to collect a quorum of responses from a partition's voters. Single use. */
-final class QuorumRequest {
+public final class QuorumRequest {
   private final NodeContext context;
-  private final int partition;
   private final Consumer<List<Message>> onVotes;
-  private final Map<Integer, Message> responsesByZoneIndex = new TreeMap<>();
+  private final VoteCounter<Message> counter;
   private int pendingCount = 1;
   private boolean isDone;
 
   /** {@code onVotes} runs in a later task, with a quorum's responses or else with none. */
-  QuorumRequest(NodeContext context, int partition, Consumer<List<Message>> onVotes) {
+  public QuorumRequest(NodeContext context, int partition, Consumer<List<Message>> onVotes) {
     this.context = context;
-    this.partition = partition;
+    counter = new VoteCounter<>(context, partition);
     this.onVotes = onVotes;
   }
 
@@ -42,7 +39,7 @@ final class QuorumRequest {
    * Passes the merged states of a quorum of {@code id} to {@code onState}, or null without one. Its
    * cursors include every commit that was acknowledged before this call.
    */
-  static void readState(
+  public static void readState(
       NodeContext context,
       QuorumLogId id,
       TrafficClass trafficClass,
@@ -78,15 +75,13 @@ final class QuorumRequest {
   }
 
   /** {@code localHandler} executes {@code request} on this node, and passes on its response. */
-  void sendRequests(
+  public void sendRequests(
       Message request, TrafficClass trafficClass, Consumer<Consumer<Message>> localHandler) {
-    List<Member> members = context.cluster().getState().getMembership(partition).members();
-    for (int index = 0; index < members.size(); index++) {
-      int zoneIndex = index;
-      Member member = members.get(index);
+    Membership membership = counter.findMembership();
+    for (Member member : membership == null ? List.<Member>of() : membership.members()) {
       Consumer<Message> onResponse =
           response -> {
-            responsesByZoneIndex.put(zoneIndex, response);
+            countResponse(member.nodeId(), response);
             finishStep();
           };
       if (!member.isVoter()) {
@@ -108,31 +103,19 @@ final class QuorumRequest {
     if (isDone) {
       return;
     }
-    Membership membership = context.cluster().getState().getMembership(partition);
-    List<Message> votes =
-        responsesByZoneIndex.entrySet().stream()
-            .filter(response -> isVote(membership, response.getKey(), response.getValue()))
-            .map(Map.Entry::getValue)
-            .toList();
-    boolean isQuorum = votes.size() >= membership.getQuorumSize();
-    if (isQuorum || pendingCount == 0) {
+    List<Message> votes = counter.listQuorumVotes();
+    if (!votes.isEmpty() || pendingCount == 0) {
       isDone = true;
-      context
-          .loop()
-          .executeInGroup(
-              SchedulingGroup.MAINTENANCE, () -> onVotes.accept(isQuorum ? votes : List.of()));
+      context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, () -> onVotes.accept(votes));
     }
   }
 
-  private static boolean isVote(Membership membership, int zoneIndex, Message response) {
-    return switch (response) {
-      case StatusResponse status ->
-          (status.result() == Result.OK || status.result() == Result.DELETED)
-              && membership.isVote(zoneIndex, status.memberId(), status.generation());
-      case StoreCursorsResponse stored ->
-          stored.result() == Result.OK
-              && membership.isVote(zoneIndex, stored.memberId(), stored.generation());
-      default -> false;
-    };
+  private void countResponse(String nodeId, Message response) {
+    if (response instanceof StatusResponse status
+        && (status.result() == Result.OK || status.result() == Result.DELETED)) {
+      counter.addResponse(nodeId, status.memberId(), status.generation(), response);
+    } else if (response instanceof StoreCursorsResponse stored && stored.result() == Result.OK) {
+      counter.addResponse(nodeId, stored.memberId(), stored.generation(), response);
+    }
   }
 }
