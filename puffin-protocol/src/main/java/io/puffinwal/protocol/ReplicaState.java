@@ -104,7 +104,6 @@ public record ReplicaState(
 
   public void encode(ByteBuf out) {
     if (isDeleted) {
-      // Releases up to 0.3.0 ignore the other bits of a tombstone.
       out.writeByte(DELETED | (int) ownerId << 1);
       return;
     }

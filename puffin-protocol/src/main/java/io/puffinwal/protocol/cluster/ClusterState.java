@@ -91,10 +91,9 @@ public record ClusterState(
     return withControllerNodeId(nodeId);
   }
 
-  /** Records {@code address}, unless a node has it or the feature level cannot store it. */
+  /** Records {@code address}, unless a node has it. */
   public ClusterState addFormerAddress(String address) {
-    if (featureLevel < Release.RELEASE_031_FEATURE_LEVEL
-        || nodes.values().stream().anyMatch(node -> node.address().equals(address))) {
+    if (nodes.values().stream().anyMatch(node -> node.address().equals(address))) {
       return this;
     }
     List<String> addresses = new ArrayList<>(formerAddresses);

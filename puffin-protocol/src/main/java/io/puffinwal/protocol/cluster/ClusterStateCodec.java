@@ -22,6 +22,9 @@ public final class ClusterStateCodec {
   private static final int FIRST_FORMAT_VERSION_WITH_CONSUMERS = 3;
   private static final int OLDEST_FORMAT_VERSION = 1;
 
+  /** The level of a state in format 1 or 2, which stores none. */
+  private static final int IMPLICIT_FEATURE_LEVEL = 3;
+
   private ClusterStateCodec() {}
 
   /** Writes {@code state}. Partitions refer to nodes by their index in the node list. */
@@ -164,7 +167,9 @@ public final class ClusterStateCodec {
         formatVersion < FIRST_FORMAT_VERSION_WITH_CONSUMERS
             ? ConsumerRegistry.UNMIGRATED
             : ConsumerRegistry.decode(in),
-        formatVersion < Release.MIN_FEATURE_LEVEL ? Release.MIN_FEATURE_LEVEL : Wire.readVarInt(in),
+        formatVersion < FIRST_FORMAT_VERSION_WITH_CONSUMERS
+            ? IMPLICIT_FEATURE_LEVEL
+            : Wire.readVarInt(in),
         formatVersion < FORMAT_VERSION_WITH_FORMER_ADDRESSES
             ? List.of()
             : Wire.readList(in, Wire::readString));

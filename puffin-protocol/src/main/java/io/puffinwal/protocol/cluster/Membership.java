@@ -152,8 +152,8 @@ public record Membership(
   }
 
   /**
-   * Returns true once a quorum of zones is installed, which the first start of a node does. Release
-   * 0.3.0 leaves that to joins, which need no proposal until then.
+   * Returns true once a quorum of zones is installed, which the first start of a node does. In a
+   * migrated state, joins do that, and need no proposal until then.
    */
   public boolean isInitialized() {
     return commitSet.countInstalledZones() >= getQuorumSize();

@@ -11,14 +11,11 @@ import io.puffinwal.protocol.Wire;
  * be mixed and exchanged as long as each supports that level.
  */
 public record Release(String version, int maxFeatureLevel) {
-  /** The level of a cluster that has migrated from the formats 1 and 2. */
-  public static final int MIN_FEATURE_LEVEL = 3;
+  /** The lowest level at which nodes and clients run. A cluster below it is migrated first. */
+  public static final int MIN_FEATURE_LEVEL = 5;
 
   /** From this level on, records have timestamps, and epochs have an opening time and principal. */
   public static final int TIMESTAMP_FEATURE_LEVEL = 4;
-
-  /** From this level on, nodes and clients use the formats that release 0.3.0 cannot read. */
-  public static final int RELEASE_031_FEATURE_LEVEL = 5;
 
   /** From this level on, nodes and clients use the formats that release 0.3.1 cannot read. */
   public static final int RELEASE_040_FEATURE_LEVEL = 6;

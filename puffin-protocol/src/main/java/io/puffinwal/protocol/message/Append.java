@@ -19,7 +19,7 @@ import io.puffinwal.protocol.cluster.TombstoneGenerations;
  * @param confirmedTombstoneGeneration see {@link TombstoneGenerations}; ignored for a metadata log
  * @param truncationIndex see {@link Position}
  * @param isDraining R11: true if the writer leaves the segment once its sent records are committed.
- *     A full node then accepts those into its reserve. Release 0.3.0 ignores it
+ *     A full node then accepts those into its reserve.
  */
 public record Append(
     @Field(1) QuorumLogId id,

@@ -7,8 +7,7 @@ import java.util.List;
  *
  * @param isPartitionComplete whether the voter holds every retained record of the partition
  * @param areRangesComplete whether it holds every retained record of the listed ranges
- * @param trimmedRanges the parts of the listed ranges that it has trimmed or deleted. Empty from
- *     release 0.3.0
+ * @param trimmedRanges the parts of the listed ranges that it has trimmed or deleted
  */
 public record CheckRangesResponse(
     @Field(1) Result result,

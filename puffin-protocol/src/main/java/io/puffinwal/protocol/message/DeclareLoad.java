@@ -10,7 +10,7 @@ import java.util.List;
  * @param kibPerSecond the writer's append rate to this node; 0 withdraws it, or only asks
  * @param partition the partition that the writer appends to
  * @param unreachableNodeIds voters of the writer's open segments to which its connection has
- *     failed, for health checks. They expire unless repeated every second. Empty from release 0.3.0
+ *     failed, for health checks. They expire unless repeated every second
  */
 public record DeclareLoad(
     @Field(1) int kibPerSecond, @Field(2) int partition, @Field(4) List<String> unreachableNodeIds)

@@ -5,8 +5,7 @@ package io.puffinwal.protocol.message;
  * prefix} and that the sender may read.
  *
  * @param afterName the last name of the previous page, or empty
- * @param requiresAllLogs whether the node refuses a sender that may not read the whole prefix. A
- *     node of 0.3.0 ignores it
+ * @param requiresAllLogs whether the node refuses a sender that may not read the whole prefix
  */
 public record ListMetadataLogs(
     @Field(1) int partition,

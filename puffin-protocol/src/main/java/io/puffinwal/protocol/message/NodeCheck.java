@@ -12,8 +12,6 @@ import java.util.List;
  *     join may need from this node: an uncommitted tail or a page of deleted logs
  * @param keptCopyPaths the copies of the data directory that the node has kept (R22)
  * @param failedLinks see {@link DeclareLoad#unreachableNodeIds}; one for each node
- * @param hasAllLegacyClients true if a client that {@code legacyClients} omits cannot reach the
- *     node
  */
 public record NodeCheck(
     @Field(1) String machineId,
@@ -24,34 +22,8 @@ public record NodeCheck(
     @Field(6) List<Integer> unreadablePartitions,
     @Field(7) List<String> keptCopyPaths,
     @Field(10) List<ClientGroup> clients,
-    @Field(11) List<FailedLink> failedLinks,
-    @Field(12) boolean hasAllLegacyClients,
-    @Field(13) List<LegacyClient> legacyClients)
+    @Field(11) List<FailedLink> failedLinks)
     implements Message {
-  /** Creates a check that says nothing about legacy clients. */
-  public NodeCheck(
-      String machineId,
-      boolean isMetadataStoreConnected,
-      List<String> unavailableMetadataServers,
-      SecurityFindings security,
-      boolean isVerifyingFiles,
-      List<Integer> unreadablePartitions,
-      List<String> keptCopyPaths,
-      List<ClientGroup> clients,
-      List<FailedLink> failedLinks) {
-    this(
-        machineId,
-        isMetadataStoreConnected,
-        unavailableMetadataServers,
-        security,
-        isVerifyingFiles,
-        unreadablePartitions,
-        keptCopyPaths,
-        clients,
-        failedLinks,
-        false,
-        List.of());
-  }
 
   /** A writer on {@code writerHost} has an open segment on a node that it cannot reach. */
   public record FailedLink(@Field(1) String nodeId, @Field(2) String writerHost) {}

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param promisedVersion the version of the last {@link PrepareRebuild} that the node has accepted;
  *     0 if its state includes such a rebuild
  * @param followsStore true if {@link GetNodeMetadata#verifiesStore} was set, and the node has then
- *     read its own state from its metadata store; always false from release 0.3.0
+ *     read its own state from its metadata store
  */
 @SuppressWarnings("ArrayRecordComponent") // Never modified; equals compares its content.
 public record NodeMetadata(

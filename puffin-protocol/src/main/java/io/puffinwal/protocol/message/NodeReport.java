@@ -15,16 +15,15 @@ import java.util.List;
  * @param missingRecordCount retained records that its voters have yet to copy
  * @param metadataRefusal why the node refuses the metadata store's content, or empty
  * @param isDiskStalled true if its disk has completed no write within the write timeout
- * @param stateVersion the version of the cluster state on its disk, or 0 from release 0.3.0
+ * @param stateVersion the version of the cluster state on its disk
  * @param confirmedVersion the last version that its own requests have confirmed (R23), which shows
- *     that it reaches a majority of zones; at least 1, or 0 from release 0.3.0
- * @param nearlyFullBytes the size up to which partitions may move to it, or 0 from release 0.3.0
- * @param partitionSizes partition 0 and all others of which it has records. Empty from release
- *     0.3.0, until the node has measured them, and in the response to a direct probe that is no
- *     heartbeat
+ *     that it reaches a majority of zones; at least 1
+ * @param nearlyFullBytes the size up to which partitions may move to it
+ * @param partitionSizes partition 0 and all others of which it has records. Empty until the node
+ *     has measured them, and in the response to a direct probe that is no heartbeat
  * @param isReadStalled true if a read of its disk has exceeded the read timeout
  * @param missingOrphanRecordCount the part of {@code missingRecordCount} in segments that their log
- *     will never list (R15), or 0 from release 0.3.0
+ *     will never list (R15)
  */
 public record NodeReport(
     @Field(1) long generationSum,

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param activeControllerId the sender if it is a working controller, as its heartbeat; else empty
  * @param joinRead a request that is forwarded instead, for a joiner whose link to {@code nodeId} is
- *     down. A node of release 0.3.0 ignores it and relays the report, which the joiner rejects
+ *     down
  * @param tailRead the same for a read of an uncommitted tail
  * @param statusRequest the same for the query of a voter's tombstone generation
  * @param digestRequest the same for a comparison of digests

@@ -4,11 +4,6 @@ import java.util.List;
 
 /** The answer to {@link GetReleaseLimits}, with one limit for each of its segments. */
 public record ReleaseLimits(@Field(1) List<Limit> limits) implements Message {
-  /**
-   * Every consumer of the segment's log has committed the records below {@code index}.
-   *
-   * @param consumerId the consumer with the least cursor, or 0 if the voter does not know the
-   *     segment. Only nodes of version 0.3.0 read it
-   */
-  public record Limit(@Field(1) long index, @Field(2) long consumerId) {}
+  /** Every consumer of the segment's log has committed the records below {@code index}. */
+  public record Limit(@Field(1) long index) {}
 }

@@ -47,15 +47,6 @@ class FormerAddressesTest {
         .isEqualTo(state);
   }
 
-  @Test
-  void writesFormat3BelowFeatureLevel5() {
-    ClusterState state = STATE.withFeatureLevel(Release.TIMESTAMP_FEATURE_LEVEL);
-
-    assertThat(encodeState(state.addFormerAddress("former:1")))
-        .startsWith(3)
-        .isEqualTo(encodeState(state));
-  }
-
   private static byte[] encodeState(ClusterState state) {
     return Wire.encode(out -> ClusterStateCodec.encode(state, out));
   }

@@ -51,7 +51,6 @@ public final class HealthEvaluator {
     nodes.forEach(this::checkNode);
     List<NodeCheck.FailedLink> failedLinks = new ArrayList<>();
     poll.checks().values().forEach(check -> failedLinks.addAll(check.failedLinks()));
-    failedLinks.addAll(LegacyWriterLinks.listLinks(poll));
     nodes.forEach(status -> checkWriterLinks(status, failedLinks));
     checkReplication(nodes);
     causes.addAll(FailureDomainCheck.checkControlPlane(poll));

@@ -40,8 +40,7 @@ final class CursorCollector {
         .cluster()
         .addListener(
             state -> {
-              if (state.consumers().getLastDroppedId() != lastDroppedId
-                  && DroppedCursors.isSupported(state)) {
+              if (state.consumers().getLastDroppedId() != lastDroppedId) {
                 lastDroppedId = state.consumers().getLastDroppedId();
                 requestPass();
               }

@@ -5,7 +5,6 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetReleaseLimits;
 import io.puffinwal.protocol.message.Message;
@@ -43,7 +42,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class CursorService {
   private static final Logger LOGGER = LoggerFactory.getLogger(CursorService.class);
-  private static final ReleaseLimits.Limit UNKNOWN_LIMIT = new ReleaseLimits.Limit(0, 0);
+  private static final ReleaseLimits.Limit UNKNOWN_LIMIT = new ReleaseLimits.Limit(0);
 
   private final NodeContext context;
   private final ReplicaTable table;
@@ -94,16 +93,12 @@ public final class CursorService {
     }
     Cursors cursors = metadataLog.getState().cursors();
     long minSequence = Long.MAX_VALUE;
-    long consumerId = 0;
     for (ConsumerRegistration consumer : state.consumers().listByLog(segmentId.name())) {
-      long sequence = cursors.getSequence(consumer.ids());
-      consumerId = sequence < minSequence ? consumer.getId() : consumerId;
-      minSequence = Math.min(minSequence, sequence);
+      minSequence = Math.min(minSequence, cursors.getSequence(consumer.ids()));
     }
     for (Segment segment : entry.segments()) {
       if (segment.epoch() == segmentId.epoch() && segment.ordinal() == segmentId.ordinal()) {
-        return new ReleaseLimits.Limit(
-            Math.max(0, minSequence - segment.startSequence()), consumerId);
+        return new ReleaseLimits.Limit(Math.max(0, minSequence - segment.startSequence()));
       }
     }
     Archive archive = entry.findArchive(listed -> listed.containsEpoch(segmentId.epoch()));
@@ -111,7 +106,7 @@ public final class CursorService {
         archive == null
             ? -1
             : archives.computeLimit(metadataLog, entry, archive, segmentId, minSequence);
-    return index < 0 ? UNKNOWN_LIMIT : new ReleaseLimits.Limit(index, consumerId);
+    return index < 0 ? UNKNOWN_LIMIT : new ReleaseLimits.Limit(index);
   }
 
   private void handleStoreCursors(Session session, long requestId, StoreCursors request) {
@@ -227,14 +222,10 @@ public final class CursorService {
         result = Result.NOT_STORED;
         return;
       }
-      boolean storesEpoch =
-          context.cluster().getState().featureLevel() >= Release.RELEASE_031_FEATURE_LEVEL;
       Cursors previous = table.getState(id).cursors();
       Cursors cursors =
           previous
-              .mergeWith(
-                  Cursors.of(
-                      request.consumerId(), cursor.sequence(), storesEpoch ? cursor.epoch() : 0))
+              .mergeWith(Cursors.of(request.consumerId(), cursor.sequence(), cursor.epoch()))
               .removeIf(droppedIds::contains, context.cluster().getState().version());
       String limitRefusal =
           cursors.getSizeBytes() > previous.getSizeBytes()

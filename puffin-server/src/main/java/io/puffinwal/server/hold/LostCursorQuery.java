@@ -49,7 +49,7 @@ final class LostCursorQuery {
   private void readEndSequence(ReplicaState metadataLog, LongConsumer onEndSequence) {
     MetadataEntry entry = MetadataEntries.decodeEntry(metadataLog);
     Segment segment = entry == null ? null : entry.findOpenSegment();
-    // Nodes of version 0.3.0 do not validate the partitions of an entry.
+    // A stored entry can predate the validation of its partitions.
     if (segment == null
         || segment.partition() >= context.cluster().getState().partitions().size()) {
       onConsumerIds.accept(List.of());

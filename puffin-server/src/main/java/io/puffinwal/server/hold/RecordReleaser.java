@@ -176,7 +176,7 @@ public final class RecordReleaser {
       if (hasConsumer) {
         addNode(sourceIds.get(zoneOffset % sourceIds.size())).add(release);
       } else {
-        release.limit = new ReleaseLimits.Limit(Long.MAX_VALUE, 0);
+        release.limit = new ReleaseLimits.Limit(Long.MAX_VALUE);
       }
     }
 

@@ -2,7 +2,6 @@ package io.puffinwal.server.join;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -129,7 +128,6 @@ public final class SourceRouter {
     return state.nodes().values().stream()
         .filter(node -> !node.zone().equals(ownZone) && !node.zone().equals(source.zone()))
         .filter(node -> node.condition() != NodeInfo.Condition.DOWN)
-        .filter(node -> node.release().maxFeatureLevel() >= Release.RELEASE_031_FEATURE_LEVEL)
         .map(NodeInfo::id)
         .toList();
   }

@@ -7,7 +7,6 @@ import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.NodeMetadata.Status;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.Lineage;
@@ -77,8 +76,8 @@ final class RebuildPlanner {
   }
 
   /**
-   * Returns a plan whose version exceeds every promise. Release 0.3.0 and a lost disk keep none, so
-   * the clock also raises it above an earlier rebuild from the same state. Throws {@link
+   * Returns a plan whose version exceeds every promise. A lost disk keeps none, so the clock also
+   * raises it above an earlier rebuild from the same state. Throws {@link
    * ClusterOperationException} if the copies do not prove the latest state.
    */
   RebuildPlan createPlan(boolean acceptsUnreachable, Instant now) {
@@ -351,7 +350,7 @@ final class RebuildPlanner {
           NodeInfo node = copyByNodeId.containsKey(nodeId) ? merged : applyLatestStart(merged);
           boolean isGivenUp = hasRivalHistories || !(isProven || isReached(nodeId));
           // No process has the new incarnation, so one that is still running stops.
-          return (keepsIncarnation(node, latest.featureLevel(), isProven, isGivenUp)
+          return (keepsServing(nodeId) || node.incarnation() == 0
                   ? node
                   : node.withIncarnation(version - 1, node.address()))
               .raiseMinDiskIncarnation(
@@ -383,56 +382,6 @@ final class RebuildPlanner {
                     .withIncarnation(node.incarnation(), node.address())
                     .withRelease(node.release()))
         .orElse(merged);
-  }
-
-  /**
-   * A process of release 0.3.0 takes a new incarnation for a successor's, and exits. It keeps its
-   * incarnation instead if its disk is given up, which restarts it, if it has not answered, or if
-   * its history has every join. It then still rejoins like a restarted disk, and it restarts if it
-   * has used a later state, from which the rebuilt one does not descend. Throws {@link
-   * ClusterOperationException} for a serving process that can keep no incarnation.
-   */
-  private boolean keepsIncarnation(
-      NodeInfo node, int featureLevel, boolean isProven, boolean isGivenUp) {
-    if (keepsServing(node.id()) || node.incarnation() == 0) {
-      return true;
-    }
-    NodeCopy copy = copyByNodeId.get(node.id());
-    // The merged state can lack the start of a serving process, and thus its release.
-    Release release =
-        copy != null && copy.status == Status.SERVING && copy.stored != null
-            ? copy.stored.state().nodes().getOrDefault(node.id(), node).release()
-            : node.release();
-    int maxFeatureLevel = release.maxFeatureLevel();
-    // A process checks featureLevel only at its start, so one that does not support it must exit.
-    if (maxFeatureLevel < Math.max(Release.MIN_FEATURE_LEVEL, featureLevel)
-        || maxFeatureLevel >= Release.RELEASE_031_FEATURE_LEVEL) {
-      return false;
-    }
-    if (copy == null) {
-      // After a fork, the proof requires an answer from every node that a quorum can include.
-      return isGivenUp || isProven;
-    }
-    if (copy.status != Status.SERVING) {
-      return false;
-    }
-    if (copy.incarnation != node.incarnation()
-        || (!isGivenUp && !isInHistoryWithAllJoins(copy.stored))) {
-      throw new ClusterOperationException(
-          "Node %s runs release %s, and has not detected that the history has forked; nothing was changed. Check that it reaches the other nodes, restart it unless it restarts by itself, and run the command again."
-              .formatted(node.id(), release.version()));
-    }
-    return true;
-  }
-
-  /** Otherwise a member id of the rebuilt state may stand for a join of another process. */
-  private boolean isInHistoryWithAllJoins(@Nullable StoredClusterState stored) {
-    return stored != null
-        && heads.stream()
-            .filter(head -> head.includesState(stored))
-            .map(StoredClusterState::lineage)
-            .anyMatch(
-                lineage -> heads.stream().allMatch(head -> lineage.includesJoins(head.lineage())));
   }
 
   /** A disk that one history has given up may have been started again in another. */

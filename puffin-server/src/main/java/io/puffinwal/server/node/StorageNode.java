@@ -293,8 +293,7 @@ public final class StorageNode {
             environment.network().getMachineId(),
             () -> securityFindings.get().withAccessDigest(accessPolicy.getDigest()),
             sessions::listClients,
-            loads::listFailedLinks,
-            sessions::listLegacyClients));
+            loads::listFailedLinks));
     isActiveController =
         ControlPlane.start(
             loop,

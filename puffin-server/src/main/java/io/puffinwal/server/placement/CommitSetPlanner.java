@@ -5,7 +5,6 @@ import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.cluster.Release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -144,7 +143,7 @@ public final class CommitSetPlanner {
         if (voterCount == membership.getQuorumSize()) {
           addStandby(partition, membership, zoneIndex, target);
         }
-      } else if (supportsStandbyInVacantZone(membership)) {
+      } else {
         // Without a witness in this zone, no substitute could join after the loss of another zone.
         addStandby(partition, membership, zoneIndex, target);
       }
@@ -161,16 +160,6 @@ public final class CommitSetPlanner {
     return voterCount < membership.getQuorumSize() || isUnchanged
         ? membership
         : membership.proposeSet(target);
-  }
-
-  /** A voter of release 0.3.0 passes no barrier whose set names a vacant zone. */
-  private boolean supportsStandbyInVacantZone(Membership membership) {
-    return membership.members().stream()
-        .filter(Member::isVoter)
-        .allMatch(
-            member ->
-                state.getNode(member.nodeId()).release().maxFeatureLevel()
-                    >= Release.RELEASE_031_FEATURE_LEVEL);
   }
 
   /** A draining node is a standby only if its zone has no other. */

@@ -53,7 +53,7 @@ final class VoterRequests {
     return !selectRecipient(nodeId).equals(nodeId);
   }
 
-  /** {@code callback} receives the response, a failure, or the report of a forwarder of 0.3.0. */
+  /** {@code callback} receives the response or a failure. */
   void sendRequest(String nodeId, Message request, Consumer<Message> callback) {
     String recipientId = selectRecipient(nodeId);
     context.requestPeer(

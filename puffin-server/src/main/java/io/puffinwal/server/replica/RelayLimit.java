@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * R7: bounds what relays for readers add to a node that refuses live records. The bound on bytes
- * applies while the writer makes progress, and to a blocked writer only if it runs release 0.3.0,
- * which does not wait for space. Not thread-safe.
+ * applies while the writer makes progress. Not thread-safe.
  */
 final class RelayLimit {
   /** A blocked writer retransmits at least once a second. */
@@ -30,10 +29,10 @@ final class RelayLimit {
 
   /**
    * Records that this node has refused the writer's own records as full. Retries at the same {@code
-   * commitEnd} count only for a legacy writer: any other sends no new record until it finds space.
+   * commitEnd} do not count, because a blocked writer sends no new record until it finds space.
    */
-  void recordWriterRefusal(Replica segment, long commitEnd, boolean isLegacyWriter) {
-    if (isLegacyWriter || segment.refusedCommitEnd != (int) commitEnd) {
+  void recordWriterRefusal(Replica segment, long commitEnd) {
+    if (segment.refusedCommitEnd != (int) commitEnd) {
       segment.refusedCommitEnd = (int) commitEnd;
       segment.lastWriterRefusalNanos = loop.getNanoTime();
     }

@@ -89,7 +89,7 @@ public final class ReplicaService {
         AppendResponse response =
             executeAppend(session, replica, append, admission, /* isLive= */ true);
         if (response.result() == Result.FULL) {
-          relayLimit.recordWriterRefusal(replica, append.commit().end(), session.isLegacyRelease());
+          relayLimit.recordWriterRefusal(replica, append.commit().end());
         }
         return response.result() == Result.OK ? null : response;
       }

@@ -2,7 +2,6 @@ package io.puffinwal.server.report;
 
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.ClientGroup;
-import io.puffinwal.protocol.message.LegacyClient;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.SecurityFindings;
@@ -16,7 +15,6 @@ import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LogStore;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a health check after a poll of ZooKeeper's servers and a durable write, because a server
@@ -30,8 +28,7 @@ public record NodeCheckHandler(
     String machineId,
     Supplier<SecurityFindings> securityFindings,
     Supplier<List<ClientGroup>> clients,
-    Supplier<List<NodeCheck.FailedLink>> failedLinks,
-    Supplier<@Nullable List<LegacyClient>> legacyClients)
+    Supplier<List<NodeCheck.FailedLink>> failedLinks)
     implements RequestHandler {
   @Override
   public void handleRequest(Session session, long requestId, Message request) {
@@ -50,7 +47,7 @@ public record NodeCheckHandler(
   }
 
   private NodeCheck createCheck(List<String> unavailableServers) {
-    List<LegacyClient> allLegacyClients = legacyClients.get();
+
     return new NodeCheck(
         machineId,
         metadataStore.isConnected(),
@@ -60,9 +57,7 @@ public record NodeCheckHandler(
         listUnreadablePartitions(),
         keptCopies.listPaths(),
         clients.get(),
-        failedLinks.get(),
-        allLegacyClients != null,
-        allLegacyClients == null ? List.of() : allLegacyClients);
+        failedLinks.get());
   }
 
   private List<Integer> listUnreadablePartitions() {

@@ -35,9 +35,6 @@ public interface Session {
   /** Returns true if another node opened the connection. */
   boolean isPeer();
 
-  /** Returns true if the other end runs a release before 0.3.1. */
-  boolean isLegacyRelease();
-
   /**
    * Charges a request that outlives its handler to the node's budget, until the returned scope
    * closes. The handler closes it on completion; it also closes when the caller cancels the request

@@ -65,11 +65,6 @@ public final class SessionBudget {
     connectionCountByClient.merge(account.getClientName(), 1, Integer::sum);
   }
 
-  /** Returns true if this node may have evicted connections recently. */
-  boolean isNearConnectionLimit() {
-    return accounts.size() >= limits.maxConnectionCount() - limits.maxConnectionCount() / 8;
-  }
-
   boolean isBufferMemoryLow() {
     return bufferMemory.getUsedWeight() > limits.bufferBytes() / 4;
   }

@@ -7,7 +7,6 @@ import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.IdentifyClient;
-import io.puffinwal.protocol.message.LegacyClient;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Ping;
@@ -46,9 +45,6 @@ public final class SessionManager {
 
   /** Counting checks instead of time keeps a pause of this node from closing its connections. */
   private static final int MAX_SILENT_CHECK_COUNT = 3;
-
-  /** Bounds the size of a health check's response. */
-  private static final int MAX_LEGACY_ENTRY_COUNT = 16_384;
 
   private static final Pattern VERSION_PATTERN = Pattern.compile("[0-9][0-9A-Za-z.-]{0,31}");
 
@@ -151,26 +147,6 @@ public final class SessionManager {
     return List.copyOf(groups.values());
   }
 
-  /** Returns null if there are too many, or if evictions may explain a missing connection. */
-  public @Nullable List<LegacyClient> listLegacyClients() {
-    long nowNanos = loop.getNanoTime();
-    List<LegacyClient> clients = new ArrayList<>();
-    int entryCount = 0;
-    for (ServerSession session : sessions) {
-      LegacyActivity activity = session.legacyActivity;
-      if (activity != null
-          && !session.isPeer()
-          && (session.isPaused || activity.isResponsive(nowNanos))) {
-        clients.add(new LegacyClient(session.getRemoteHost(), activity.listWriterIds(nowNanos)));
-        entryCount += 1 + clients.getLast().writerIds().size();
-        if (entryCount > MAX_LEGACY_ENTRY_COUNT) {
-          return null;
-        }
-      }
-    }
-    return budget.isNearConnectionLimit() ? null : clients;
-  }
-
   /** A client can connect between the check for a new level and its commit. */
   private void closeOlderSessions(int newFeatureLevel) {
     if (newFeatureLevel != sessionFeatureLevel) {
@@ -235,7 +211,6 @@ public final class SessionManager {
     private TrafficClass trafficClass = TrafficClass.CONTROL;
     private int silentCheckCount;
     private Release release = Release.UNKNOWN;
-    private @Nullable LegacyActivity legacyActivity;
     private long nextNoticeNanos;
     private boolean hasPartialFrame;
     private boolean isAccepted;
@@ -264,9 +239,6 @@ public final class SessionManager {
     /** The check that ends the current interval does not count. */
     private void recordActivity() {
       silentCheckCount = isAccepted ? -1 : silentCheckCount;
-      if (legacyActivity != null) {
-        legacyActivity.recordActivity(loop.getNanoTime());
-      }
     }
 
     @Override
@@ -280,9 +252,6 @@ public final class SessionManager {
         account.sendMessage(requestId, new StateNotice(cluster.getConfirmedState().getVersion()));
       } else {
         account.recordRequest();
-        if (legacyActivity != null) {
-          legacyActivity.recordRequest(message, loop.getNanoTime());
-        }
         audit.startRequest(requestId, message);
         dispatcher.dispatch(this, requestId, message);
         audit.finishHandler();
@@ -342,10 +311,6 @@ public final class SessionManager {
       } else {
         isAccepted = true;
         release = new Release(release.version(), hello.maxVersion());
-        // A client of 0.3.0 binds its slots before it identifies itself.
-        if (isLegacyRelease() && rights.isAllowed(MessageType.Right.WRITE_ANY, null)) {
-          legacyActivity = new LegacyActivity(cluster.getState().partitions().size());
-        }
         trafficClass = hello.trafficClass();
         if (trafficClass == TrafficClass.BULK) {
           connection = account.offloadSocket();
@@ -412,11 +377,6 @@ public final class SessionManager {
       if (scope != null) {
         scope.close();
       }
-    }
-
-    @Override
-    public boolean isLegacyRelease() {
-      return release.maxFeatureLevel() < Release.RELEASE_031_FEATURE_LEVEL;
     }
 
     @Override

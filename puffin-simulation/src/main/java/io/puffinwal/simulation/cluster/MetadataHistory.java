@@ -2,7 +2,6 @@ package io.puffinwal.simulation.cluster;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.simulation.oracle.Oracle;
 import io.puffinwal.simulation.oracle.RarePath;
@@ -59,8 +58,7 @@ final class MetadataHistory {
   }
 
   private void recordRetiredAddresses(ClusterState previous, StoredClusterState written) {
-    if (written.state().featureLevel() < Release.RELEASE_031_FEATURE_LEVEL
-        || written.state().version() != previous.version() + 1) {
+    if (written.state().version() != previous.version() + 1) {
       return;
     }
     for (NodeInfo node : previous.nodes().values()) {
@@ -75,8 +73,8 @@ final class MetadataHistory {
   }
 
   /**
-   * Returns the addresses that nodes have left at feature level 5, except in a write that a
-   * rollback has undone or a rebuild has merged. Independent of the state's own former addresses.
+   * Returns the addresses that nodes have left, except in a write that a rollback has undone or a
+   * rebuild has merged. Independent of the state's own former addresses.
    */
   List<String> listRetiredAddresses() {
     return retiringStateByAddress.entrySet().stream()

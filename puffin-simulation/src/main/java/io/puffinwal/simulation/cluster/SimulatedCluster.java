@@ -203,7 +203,7 @@ public final class SimulatedCluster {
    * Points an endpoint of {@code client} at a running node, but only if every node has left both
    * its endpoints and the addresses in {@code knownState}. No client could find the cluster then. A
    * client without a state also needs one live endpoint per zone, or more live endpoints than
-   * retired ones that the cluster has not recorded, as below feature level 5 or in a rollback.
+   * retired ones that the cluster has not recorded, as in a rollback.
    */
   public void restoreEndpoint(SimulatedClient client, @Nullable ClusterState knownState) {
     List<String> endpoints =

@@ -163,7 +163,7 @@ public final class SimulatedNode {
       scheduleRestart();
       return;
     }
-    history.setRelease(process.getRelease());
+
     StorageNode node =
         new StorageNode(
             new NodeEnvironment(

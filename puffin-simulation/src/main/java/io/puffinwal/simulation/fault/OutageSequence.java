@@ -1,6 +1,5 @@
 package io.puffinwal.simulation.fault;
 
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.server.controller.ControllerSettings;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.simulation.AvailabilityChecker;
@@ -106,8 +105,7 @@ final class OutageSequence {
         availability.restartProbes();
         isAdapted =
             availability.checkAvailability(recoveryByNodeId.keySet(), isSingleFault)
-                && cluster.isMetadataVerified()
-                && (hasOnlyCurrentRelease() || listZones(this::isUnderprovisioned).isEmpty());
+                && cluster.isMetadataVerified();
       } else {
         availability.runProbes(Duration.ofNanos(random.drawNanos(random.pickInt(1, 500), 3000)));
       }
@@ -122,11 +120,6 @@ final class OutageSequence {
     return cluster.getState().nodes().values().stream()
         .map(node -> node.id() + " " + node.mode() + " " + node.minDiskIncarnation())
         .toList();
-  }
-
-  private boolean hasOnlyCurrentRelease() {
-    return cluster.getState().nodes().values().stream()
-        .allMatch(node -> node.release().equals(Release.CURRENT));
   }
 
   /** Returns a time in which the controller reacts to any one event, on the slowest clock. */
@@ -306,12 +299,6 @@ final class OutageSequence {
       cluster.restoreMetadata(backup.metadata);
     }
     backup.snapshotByNode.keySet().forEach(SimulatedNode::start);
-  }
-
-  /** A substitute takes at most twice an even share, and old voters get no standby for the rest. */
-  private boolean isUnderprovisioned(List<SimulatedNode> zoneNodes) {
-    long upCount = zoneNodes.stream().filter(node -> !isDown(node)).count();
-    return upCount > 0 && 2 * upCount < zoneNodes.size();
   }
 
   private boolean isDown(SimulatedNode node) {

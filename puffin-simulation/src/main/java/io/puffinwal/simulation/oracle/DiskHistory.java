@@ -8,7 +8,6 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.protocol.message.Result;
@@ -39,7 +38,7 @@ public final class DiskHistory {
   private record Write(long endOffset, QuorumLogHistory log, ReplicaImage image) {}
 
   final String nodeId;
-  private Release release = Release.CURRENT;
+
   long incarnation;
   boolean isDamagedAfterIncarnation;
 
@@ -219,11 +218,6 @@ public final class DiskHistory {
     }
   }
 
-  /** Sets the release of the process that writes to the disk. */
-  public void setRelease(Release newRelease) {
-    release = newRelease;
-  }
-
   /** Records an append that the live path has stored, and returns the state that R4 requires. */
   ReplicaState addLiveAppend(Append append, ReplicaState previous, long endOffset) {
     ReplicaRules.Transition expected = ReplicaRules.applyAppend(previous, append, index -> index);
@@ -282,15 +276,6 @@ public final class DiskHistory {
     } else if (records.count() > 0 && log.id.isArchive()) {
       log.checkArchive(records);
     } else if (records.count() > 0) {
-      oracle.require(
-          !log.id.hasTimestamps()
-              || Math.min(oracle.getMaxFeatureLevel(), release.maxFeatureLevel())
-                  >= Release.TIMESTAMP_FEATURE_LEVEL,
-          Invariant.FEATURE_LEVEL,
-          host,
-          "stores timestamps below their feature level:",
-          log.id,
-          release);
       log.checkRecords(records);
     }
     ReplicaImage image =

@@ -7,7 +7,6 @@ import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
@@ -159,12 +158,6 @@ final class QuorumLogHistory {
     MetadataEntry decoded = findDecodedEntry(position);
     if (decoded != null) {
       getLog().addCommittedStart(decoded.truncationPoint());
-      oracle.require(
-          !decoded.opening().isKnown()
-              || oracle.getMaxFeatureLevel() >= Release.TIMESTAMP_FEATURE_LEVEL,
-          Invariant.FEATURE_LEVEL,
-          "An entry has an opening below its feature level:",
-          id);
       oracle.countPathIf(
           decoded.maxTimestampMillis() > decoded.opening().timeMillis()
               && decoded.getKnownEndSequence() == decoded.epochStartSequence(),

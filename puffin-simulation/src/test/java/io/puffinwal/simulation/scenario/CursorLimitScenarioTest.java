@@ -8,7 +8,6 @@ import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ChangeConsumer;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
@@ -18,20 +17,15 @@ import io.puffinwal.protocol.message.Synchronize;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodePool;
-import io.puffinwal.simulation.cluster.Installations;
-import io.puffinwal.simulation.cluster.NodeOverrides;
-import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.ConsumerHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.runtime.Host;
-import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedConsumer;
 import io.puffinwal.simulation.workload.SimulatedWriter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -194,32 +188,6 @@ class CursorLimitScenarioTest extends ConsumerScenario {
     assertThat(cluster.listNodes()).noneMatch(this::storesDroppedCursor);
   }
 
-  @RepeatedTest(2)
-  void droppedCursorsStayUntilEveryNodeIsUpgraded() {
-    cluster =
-        new SimulatedCluster(
-            scheduler,
-            createSettings(1),
-            NodeOverrides.NONE,
-            new Installations(new RandomSource(0), 1, Duration.ZERO));
-    network = cluster.getNetwork();
-    log = cluster.getOracle().getLog("ledger");
-    waitUntil(cluster::hasAllVoters);
-    commitAndDropConsumer();
-
-    for (SimulatedNode node : cluster.listNodes()) {
-      runMillis(5000);
-      assertThat(cluster.listNodes()).allMatch(this::storesDroppedCursor);
-      cluster.getInstallations().installRelease(node.getHost(), Release.CURRENT);
-      node.crash();
-      node.start();
-    }
-
-    waitUntil(cluster::hasAllVoters);
-    runMillis(10_000);
-    assertThat(cluster.listNodes()).noneMatch(this::storesDroppedCursor);
-  }
-
   @RepeatedTest(1)
   void pagesOfSynchronizationsListingsAndJoinsCountTheCursors() {
     startCluster(createLargeSettings(1));
@@ -259,7 +227,7 @@ class CursorLimitScenarioTest extends ConsumerScenario {
     assertThat(pageSizesBytes).isNotEmpty().allMatch(sizeBytes -> sizeBytes < 5 << 18);
   }
 
-  /** Bypasses the limit, as a node of 0.3.0 does. */
+  /** Bypasses the limit, as a peer with a larger heap does. */
   private void storeUnregisteredCursors(int cursorCountPerLog) {
     Cursors cursors =
         IntStream.rangeClosed(1, cursorCountPerLog)

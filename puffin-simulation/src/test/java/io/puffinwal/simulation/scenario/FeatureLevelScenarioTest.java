@@ -3,7 +3,6 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.Release;
-import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.server.admin.AdminClient;
 import io.puffinwal.simulation.cluster.Installations;
 import io.puffinwal.simulation.cluster.NodeOverrides;
@@ -11,7 +10,6 @@ import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.RandomSource;
-import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,42 +39,20 @@ class FeatureLevelScenarioTest extends Scenario {
       for (SimulatedNode node : cluster.listNodes()) {
         assertThat(raiseLevel()).contains("Cannot raise");
         restartNode(node, release);
-        assertThat(commitRecords(oldWriter, 1).getFirst().getTimestampMillis()).isZero();
+        commitRecords(oldWriter, 1);
       }
     }
     assertThat(raiseLevel()).contains("a client has version").doesNotContain("node a0");
 
     disconnect(oldWriter.getClient(), ZONE_A, ZONE_B, ZONE_C);
     cluster.listNodes().forEach(node -> restartNode(node, Release.CURRENT));
-    assertThat(raiseLevel()).isEqualTo("4");
+    assertThat(raiseLevel()).isEqualTo(String.valueOf(Release.CURRENT.maxFeatureLevel()));
 
     killClient(oldWriter.getClient());
 
     restartNode(getVoter(ZONE_A), Installations.OLD_RELEASE);
     assertThat(countPath(RarePath.OLD_NODE_REFUSED)).isOne();
-    long timestampMillis = commitRecords(openWriter(), 1).getFirst().getTimestampMillis();
-    assertThat(waitForValue(startClient().findSequence(log, timestampMillis))).isEqualTo(9);
-  }
-
-  @RepeatedTest(SEED_COUNT)
-  void openerWithAStaleLevelKeepsTheTimestampsOfItsPredecessor() {
-    cluster.getInstallations().withdrawOldRelease();
-    cluster.listNodes().forEach(node -> restartNode(node, Release.CURRENT));
-    SimulatedClient staleClient = openWriter().getClient();
-    Runnable resumeStates =
-        dropMessages(
-            matchReceiver(staleClient)
-                .and(
-                    matchType(MessageType.CLUSTER_STATE_RESPONSE)
-                        .or(matchType(MessageType.CLUSTER_DELTA))));
-    assertThat(raiseLevel()).isEqualTo("4");
-    runMillis(1_000);
-    long timestampMillis = commitRecords(openWriter(), 1).getFirst().getTimestampMillis();
-    assertThat(timestampMillis).isPositive();
-    SimulatedWriter successor = waitForValue(staleClient.openWriter(log, 0));
-    assertThat(commitRecords(successor, 1).getFirst().getTimestampMillis())
-        .isGreaterThanOrEqualTo(timestampMillis);
-    resumeStates.run();
+    assertThat(commitRecords(openWriter(), 1).getFirst().getSequence()).isEqualTo(9);
   }
 
   private void restartNode(SimulatedNode node, Release release) {
@@ -92,7 +68,7 @@ class FeatureLevelScenarioTest extends Scenario {
     AdminClient admin = cluster.getOperator().createAdminClient();
     List<String> results = new ArrayList<>();
     admin.raiseFeatureLevel(
-        Release.TIMESTAMP_FEATURE_LEVEL,
+        Release.CURRENT.maxFeatureLevel(),
         state -> results.add(String.valueOf(state.featureLevel())),
         failure -> results.add(failure.description()));
     waitUntil(() -> !results.isEmpty());

@@ -4,28 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.message.AppendResponse;
-import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.server.usage.RetentionLimits;
-import io.puffinwal.simulation.cluster.Installations;
-import io.puffinwal.simulation.cluster.NodeOverrides;
-import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.oracle.AppendHistory;
-import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.workload.RecordStream;
 import io.puffinwal.simulation.workload.SimulatedWriter;
-import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * A log exceeds its limit in zones B and C, and a tail follows it. Like release 0.3.0, the writer
- * and zone A do not see {@link AppendResponse#isFull}.
+ * A log exceeds its limit in zones B and C, and a tail follows it. The writer and zone A do not see
+ * {@link AppendResponse#isFull}, so the writer makes progress through the relays.
  */
 @Tag("slow")
 class RelayLimitScenarioTest extends Scenario {
@@ -38,15 +29,7 @@ class RelayLimitScenarioTest extends Scenario {
 
   @BeforeEach
   void startLimitedLog() {
-    cluster =
-        new SimulatedCluster(
-            scheduler,
-            createLargeSettings(1),
-            NodeOverrides.NONE,
-            new Installations(new RandomSource(0), 1, Duration.ZERO));
-    network = cluster.getNetwork();
-    log = cluster.getOracle().getLog("ledger");
-    waitUntil(cluster::hasAllVoters);
+    startCluster(createLargeSettings(1));
     runMillis(500);
     writer = openWriter();
     commitRecords(writer, 2);
@@ -64,28 +47,12 @@ class RelayLimitScenarioTest extends Scenario {
   }
 
   @RepeatedTest(2)
-  void relaysStopAfterOneMaximumWindow() {
+  void relaysStopAfterOneMaximumWindowUntilTheWriterTimeout() {
     appendUntilBlocked();
 
     assertThat(writer.getCommittedEndSequence()).isEqualTo(2 + RECORDS_PER_WINDOW);
     assertThat(storesRecord(getVoter(ZONE_B), lastAppend)).isFalse();
-    assertThat(replayLog()).isEqualTo(2 + RECORDS_PER_WINDOW);
-  }
-
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R7: a full node does not count the records that another full node has stored",
-      withExceptions = AssertionError.class)
-  void relaysStopAfterOneMaximumWindowIfOneIsLost() {
-    Runnable allowRelays =
-        dropMessages(matchType(MessageType.RELAY).and(matchReceiverZones(ZONE_B)));
-    appendRecords(1);
-    allowRelays.run();
-
-    appendUntilBlocked();
-
-    assertThat(writer.getCommittedEndSequence()).isEqualTo(2 + RECORDS_PER_WINDOW);
+    waitUntil(() -> tail.getNextSequence() == lastAppend.getSequence() + 1);
   }
 
   @RepeatedTest(2)
@@ -105,7 +72,7 @@ class RelayLimitScenarioTest extends Scenario {
   }
 
   private void appendUntilBlocked() {
-    appendRecords(3 * RECORDS_PER_WINDOW);
+    appendRecords(RECORDS_PER_WINDOW + 1);
   }
 
   private void appendRecords(int attemptCount) {

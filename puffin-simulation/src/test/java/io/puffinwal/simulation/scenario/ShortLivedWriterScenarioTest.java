@@ -4,17 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.message.MessageType;
-import io.puffinwal.protocol.message.Result;
-import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.server.replica.MetadataEntries;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R14: deleted segments leave the entry although every writer closes at once. */
 class ShortLivedWriterScenarioTest extends Scenario {
@@ -69,37 +64,6 @@ class ShortLivedWriterScenarioTest extends Scenario {
 
     assertThat(countListedSegments()).isEqualTo(2 * MAX_LISTED_SEGMENT_COUNT);
     resumeDeletions.run();
-  }
-
-  /** Like a writer of 0.3.0, each one closes without the responses to its deletions. */
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "Each open deletes the listed segments again, which recreates their tombstones",
-      withExceptions = AssertionError.class)
-  void tombstonesOfLegacyWritersExpire() {
-    startCluster(1);
-    SimulatedClient client = startClient();
-    AppendHistory firstAppend = commitRecords(openWriter(), 1).getFirst();
-    Runnable resumeResponses =
-        dropMessages(
-            delivery ->
-                delivery.receiver() == client.getProcess()
-                    && delivery.message() instanceof StatusResponse response
-                    && response.result() == Result.DELETED);
-
-    for (int round = 0; round < TAKEOVER_COUNT; round++) {
-      SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
-      commitRecords(writer, 1);
-      waitForValue(writer.truncateLog(writer.getCommittedEndSequence()));
-      writer.close();
-      runMillis(1500);
-    }
-    waitForValue(client.openWriter(log, 0)).close();
-    runMillis(200);
-    resumeResponses.run();
-
-    assertThat(cluster.listNodes()).allMatch(node -> findReplica(node, firstAppend) == null);
   }
 
   /** As in a mass takeover, the open's other requests are answered before its deletions. */

@@ -4,21 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
-import io.puffinwal.protocol.metadatalog.Archive;
-import io.puffinwal.protocol.metadatalog.EpochHistory;
-import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
-import io.puffinwal.simulation.scenario.EntryRewriter;
 import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R15 and R27: the release of archived segments while a given-up disk exists. */
 @Tag("slow")
@@ -69,38 +63,7 @@ class ArchivedSegmentReleaseTest extends RebuildFixture {
   /** An opener forgets an expired and released archive that 256 ranges follow. */
   @Test
   void logDeletionRemovesSegmentsOfAnArchiveThatHasExpired() {
-    assertDeletionRemovesExpiredArchive(UnaryOperator.identity());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A deletion by 0.3.0 keeps the expiry, so the next open forgets the archive",
-      withExceptions = AssertionError.class)
-  void legacyLogDeletionRemovesSegmentsOfAnArchiveThatHasExpired() {
-    assertDeletionRemovesExpiredArchive(ArchivedSegmentReleaseTest::expireExtendedArchives);
-  }
-
-  /** Reverts the expiry that {@link MetadataEntry#deleteLog} sets, and 0.3.0 does not. */
-  private static MetadataEntry expireExtendedArchives(MetadataEntry entry) {
-    EpochHistory history = entry.history();
-    List<Archive> archives =
-        history.archives().stream()
-            .map(
-                archive ->
-                    archive.expirySeconds() == Long.MAX_VALUE
-                        ? archive.withExpirySeconds(1)
-                        : archive)
-            .toList();
-    return entry.withHistory(
-        new EpochHistory(history.oldestResolvableEpoch(), archives, history.ranges()));
-  }
-
-  private void assertDeletionRemovesExpiredArchive(UnaryOperator<MetadataEntry> rewrite) {
-    SimulatedProcess owner = cluster.createProcess("writer");
-    client =
-        PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
-            .setMaxEntryItemCount(8)
-            .build(owner, EntryRewriter.wrapNetwork(cluster.createNetwork(owner), rewrite));
+    client = createClient(cluster.createProcess("writer"), 8);
     writeEpochs(400);
     SimulatedProcess process = cluster.createProcess("writer");
     cluster.listNodes().stream()

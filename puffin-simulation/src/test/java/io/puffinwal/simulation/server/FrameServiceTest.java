@@ -10,6 +10,7 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.Wire;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.Failure;
@@ -353,7 +354,8 @@ class FrameServiceTest {
 
     Failure failure = (Failure) client.getLastResponse();
     assertThat(failure.code()).isEqualTo(Failure.Code.UNSUPPORTED_VERSION);
-    assertThat(failure.description()).contains("clientVersions=1-1 nodeVersion=5");
+    assertThat(failure.description())
+        .contains("clientVersions=1-1 nodeVersion=" + Release.CURRENT.maxFeatureLevel());
     assertThat(client.isClosed()).isTrue();
   }
 

@@ -17,7 +17,6 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
@@ -60,7 +59,6 @@ class GivenUpDiskTest extends RebuildFixture {
   private long consumerId;
 
   private long lostEpoch;
-  private int featureLevel = Release.CURRENT.maxFeatureLevel();
 
   @Test
   void keepsAnUnlistedSegmentUntilTheKeptCopyIsRemoved() {
@@ -181,7 +179,7 @@ class GivenUpDiskTest extends RebuildFixture {
 
   @Test
   @ExpectedToFail(
-      value = "The commit has no epoch, as one of 0.3.0, and the open has not seen it",
+      value = "The commit has no epoch, and the open has not seen it",
       withExceptions = AssertionError.class)
   void commitAfterTheNextOpenSkipsNoReplacement() {
     LogConsumer consumer = loseDeliveredRecord(/* isCommitted= */ false);
@@ -196,7 +194,7 @@ class GivenUpDiskTest extends RebuildFixture {
 
   @Test
   @ExpectedToFail(
-      value = "The commit has no epoch, as one of 0.3.0, and the open has not seen it",
+      value = "The commit has no epoch, and the open has not seen it",
       withExceptions = AssertionError.class)
   void cursorOfAVoterThatMissedTheNextOpenSkipsNoReplacement() {
     loseDeliveredRecord(/* isCommitted= */ false).close();
@@ -207,20 +205,6 @@ class GivenUpDiskTest extends RebuildFixture {
     assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
 
     startNodes(List.of(nodeId));
-
-    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A cursor has no tag below level 5, and a writer of 0.3.0 requests no reset",
-      withExceptions = AssertionError.class)
-  void consumerReceivesTheReplacementOfAWriterThatResetsNothing() {
-    featureLevel = Release.TIMESTAMP_FEATURE_LEVEL;
-    loseDeliveredRecord(/* isCommitted= */ true).close();
-    String name = findLog(0);
-    LogWriter writer = waitForResult(createClientWithoutResets().openWriter(name));
-    waitForResult(writer.appendRecord("replacement".getBytes(UTF_8)));
 
     assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
   }
@@ -695,9 +679,6 @@ class GivenUpDiskTest extends RebuildFixture {
   private LogConsumer loseDeliveredRecords(
       int recordCount, boolean isCommitted, Supplier<PuffinClient> clientFactory) {
     startCluster(1, 2);
-    if (featureLevel != cluster.getState().featureLevel()) {
-      cluster.changeState(state -> state.withFeatureLevel(featureLevel));
-    }
     String name = findLog(0);
     LogWriter writer = openInPartition(clientFactory.get(), 1, name);
     lostEpoch = writer.getEpoch();

@@ -180,7 +180,8 @@ public final class ReadService {
               names.add(name);
             }
           } catch (MalformedDataException e) {
-            // A node of 0.3.0 has accepted it. Only the calls for that log report the problem.
+            // The entry was stored before nodes validated entries. Only the calls for that log
+            // report the problem.
             names.add(name);
           }
         },
