@@ -1,3 +1,5 @@
+Superseded in part by [unsent-appends](unsent-appends.md): no copy rejects an append that another one commits.
+
 # A restored memory snapshot gave two records one sequence
 
 2027-01-09. Found by a developer (a model) who read the code; see [cloned-processes](cloned-processes.md).

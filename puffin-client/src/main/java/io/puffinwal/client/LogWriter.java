@@ -202,8 +202,8 @@ public interface LogWriter extends AutoCloseable {
   CompletableFuture<PuffinException> waitForTermination();
 
   /**
-   * Stops this writer without waiting. Pending appends that were sent fail as unknown, and the
-   * others are rejected; call {@link #waitForCommit} first for a graceful handover.
+   * Stops this writer without waiting. Pending appends fail as unknown; call {@link #waitForCommit}
+   * first for a graceful handover.
    */
   @Override
   void close();

@@ -156,7 +156,7 @@ final class PuffinClientTest {
   }
 
   @Test
-  void reportsSentAppendsAsUnknownAndUnsentOnesAsRejectedOnClose() throws InterruptedException {
+  void reportsSentAndUnsentAppendsAsUnknownOnClose() throws InterruptedException {
     PuffinClient client = cluster.createBuilder().setMaxInFlightAppendsPerLog(1).build();
     LogWriter writer = client.openWriter("log", 7).join();
     CountDownLatch received = dropResponses();
@@ -170,7 +170,10 @@ final class PuffinClientTest {
         .cause()
         .isInstanceOf(OutcomeUnknownException.class)
         .hasMessageContaining("log=log epoch=7 sequence=0");
-    assertThatThrownBy(unsent::join).hasCauseInstanceOf(AppendRejectedException.class);
+    assertThatThrownBy(unsent::join)
+        .cause()
+        .isInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContaining("log=log epoch=7 sequence=1");
     assertThatThrownBy(writer.waitForCommit()::join)
         .hasCauseInstanceOf(OutcomeUnknownException.class);
     assertThatThrownBy(writer.appendRecord(PAYLOAD)::join)

@@ -114,6 +114,41 @@ class RestoredWriterTest {
     assertThat(checkHistory()).containsExactly("shared", "pending", "original");
   }
 
+  /** Neither copy has any sign of the other when it closes its writer. */
+  @ParameterizedTest
+  @ValueSource(ints = {ORIGINAL, RESTORED})
+  void closeDoesNotRejectAnUnsentAppendThatTheOtherCopyCommits(int closedIndex) {
+    openWriters(1);
+    List<CompletableFuture<Long>> outcomes = acceptUnsentAppends();
+    copies.get(ORIGINAL).takeSnapshot();
+
+    writers.get(closedIndex).close();
+    copies.get(ORIGINAL).process.resume();
+    copies.get(RESTORED).restoreSnapshot(2, false);
+
+    assertThat(waitForValue(outcomes.get(1 - closedIndex))).isEqualTo(1);
+    assertThatThrownBy(() -> waitForValue(outcomes.get(closedIndex)))
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThat(checkHistory()).containsExactly("shared", "pending");
+  }
+
+  @Test
+  void fencedOriginalDoesNotRejectAnUnsentAppendThatTheRestoredCopyCommits() {
+    openWriters(1);
+    Runnable reconnect = cutLinks("copy0", "a0", "b0", "c0");
+    List<CompletableFuture<Long>> outcomes = acceptUnsentAppends();
+    copies.get(ORIGINAL).takeSnapshot();
+    copies.get(RESTORED).restoreSnapshot(2, true);
+    waitForValue(outcomes.get(RESTORED));
+    waitForValue(startClient("successor", "a0").openWriter(LOG_NAME));
+
+    reconnect.run();
+    copies.get(ORIGINAL).process.resume();
+
+    assertThat(waitForValue(outcomes.get(ORIGINAL))).isEqualTo(1);
+    assertThat(checkHistory()).containsExactly("shared", "pending");
+  }
+
   @Test
   void appendWhoseTimestampAnotherCopyHasCorrectedIsNotRejected() {
     openWriters(1);
@@ -287,6 +322,14 @@ class RestoredWriterTest {
     }
     appends.add(new Append(copyIndex, payload, outcome));
     return outcome;
+  }
+
+  /** Pauses all copies during a roll, whose appends wait for the next segment. */
+  private List<CompletableFuture<Long>> acceptUnsentAppends() {
+    writers.forEach(writer -> ((WriterHandle) writer).rollSegment(1));
+    cluster.runFor(Duration.ofNanos(1000));
+    copies.forEach(copy -> copy.process.pause());
+    return List.of(appendRecord(ORIGINAL, "pending"), appendRecord(RESTORED, "pending"));
   }
 
   private void closeWithUnknownAppend(int copyIndex, String payload) {

@@ -288,7 +288,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   }
 
   /** Returns true if an uncommitted append is, or has been, in a frame. */
-  public boolean hasRecordsInFlight() {
+  boolean hasRecordsInFlight() {
     return getSentEnd() > commits.getCommittedEnd();
   }
 
@@ -358,11 +358,6 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
         && finishCrc(crc, append.timestampMillis) == append.crc;
   }
 
-  /** R29: counts all accepted appends as sent, because a clone of this process may hold them. */
-  public synchronized void markAllSent() {
-    returnedEnd = acceptedEnd;
-  }
-
   /** R28: returns a lower bound of the timestamps of the backlog and of all later appends. */
   public synchronized long getNextTimestampMillis() {
     PendingAppend append = backlog.getFirst();
@@ -373,10 +368,11 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
    * Fails all uncommitted appends, after the queue has stopped and its appender has closed. If it
    * throws, a further call continues.
    *
-   * @param areSentAbsent whether R13 has shown that the sent ones are absent
+   * @param areAbsent whether R13 or R29 has shown that they are absent. Otherwise even an unsent
+   *     one is unknown, because a clone of this process may send it.
    */
-  public void failAppends(long epoch, PuffinException cause, boolean areSentAbsent) {
-    commits.failAppends(backlog, epoch, cause, areSentAbsent ? 0 : getSentEnd());
+  public void failAppends(long epoch, PuffinException cause, boolean areAbsent) {
+    commits.failAppends(backlog, epoch, cause, areAbsent);
   }
 
   /**

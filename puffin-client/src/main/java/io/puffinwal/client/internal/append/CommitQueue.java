@@ -156,20 +156,20 @@ final class CommitQueue {
   }
 
   /**
-   * Fails {@code appends}. Those below {@code unknownEnd} may have been stored. If it throws, a
+   * Fails {@code appends} as rejected if {@code areAbsent}, and else as unknown. If it throws, a
    * further call continues.
    */
-  void failAppends(PendingAppendList appends, long epoch, PuffinException cause, long unknownEnd) {
+  void failAppends(
+      PendingAppendList appends, long epoch, PuffinException cause, boolean areAbsent) {
     completeWaiters();
     AppendRejectedException rejection = new AppendRejectedException(cause);
     for (PendingAppend append = appends.getFirst(); append != null; append = appends.getFirst()) {
-      boolean isUnknown = append.sequence < unknownEnd;
       PuffinException failure =
-          isUnknown
-              ? new OutcomeUnknownException(name.toString(), epoch, append.sequence, cause)
-              : rejection;
+          areAbsent
+              ? rejection
+              : new OutcomeUnknownException(name.toString(), epoch, append.sequence, cause);
       firstFailure = firstFailure == null ? failure : firstFailure;
-      counters.add(isUnknown ? Counters.Name.UNKNOWN_APPENDS : Counters.Name.REJECTED_APPENDS, 1);
+      counters.add(areAbsent ? Counters.Name.REJECTED_APPENDS : Counters.Name.UNKNOWN_APPENDS, 1);
       appends.removeFirst();
       reportOutcome(append.sequence, append.payloadBytes, append.callback, failure);
     }

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * appending -&gt; rolling -&gt; appending
  * any state -&gt; suspended -&gt; recovering -&gt; appending (R29)
- * any state -&gt; fenced, resolving its sent appends -&gt; terminated
+ * any state -&gt; fenced, resolving its pending appends -&gt; terminated
  * any state -&gt; terminated (closed, deleted or refused)
  * </pre>
  */
@@ -101,7 +101,7 @@ final class OwnedLog implements CallDispatcher.PendingCall {
   /** Null while only the open segment has retained records. */
   private @Nullable ReleaseTracker releases;
 
-  /** The deletion, or the resolution of the sent appends. */
+  /** The deletion, or the resolution of the pending appends. */
   private @Nullable Scope finalOperation;
 
   OwnedLog(WriterContext context, OpenedLog log, Consumer<OwnedLog> onTerminated) {
@@ -388,10 +388,10 @@ final class OwnedLog implements CallDispatcher.PendingCall {
     lease.checkFencing();
   }
 
-  /** Stops at once. Sent appends become unknown. */
+  /** Stops at once. Pending appends become unknown. */
   void terminate(PuffinException cause) {
     stopSending(cause);
-    finishTermination(/* areSentAbsent= */ false);
+    finishTermination(/* areAbsent= */ false);
   }
 
   @Override
@@ -399,7 +399,7 @@ final class OwnedLog implements CallDispatcher.PendingCall {
     stopCause = stopCause == null ? cause : stopCause;
     stopQueue(stopCause);
     appender.abort();
-    queue.failAppends(epoch, stopCause, /* areSentAbsent= */ false);
+    queue.failAppends(epoch, stopCause, /* areAbsent= */ false);
     onTerminated.accept(this);
     termination.complete(stopCause);
   }
@@ -494,22 +494,20 @@ final class OwnedLog implements CallDispatcher.PendingCall {
     future.complete(null);
   }
 
-  /** R12: a fenced writer learns the outcome of its sent appends from its successor's entry. */
+  /** R12: a fenced writer learns the outcome of its appends from its successor's entry. */
   private void handleFailure(PuffinException cause) {
     stopSending(cause);
     if (cause instanceof FencedException) {
       LOG.debug("{}", cause.getMessage());
       cluster.getCounters().add(Counters.Name.FENCED_WRITERS, 1);
     }
-    if (cause instanceof FencedException
-        && (queue.hasRecordsInFlight() || (isSuspended && queue.hasBacklog()))) {
+    if (cause instanceof FencedException && hasPendingAppends()) {
       Scope operation =
-          startOperation(
-              "Resolving appends", failure -> finishTermination(/* areSentAbsent= */ false));
+          startOperation("Resolving appends", failure -> finishTermination(/* areAbsent= */ false));
       finalOperation = operation;
       resolveAppends(operation, QuorumBackoff.createBackoff());
     } else {
-      finishTermination(/* areSentAbsent= */ false);
+      finishTermination(/* areAbsent= */ false);
     }
   }
 
@@ -527,12 +525,12 @@ final class OwnedLog implements CallDispatcher.PendingCall {
                   metadataLog.hasCloneSegment(view.entry())
                       || (range != null && range.endSequence() > queue.getSentEnd());
               if (epoch < view.entry().history().oldestResolvableEpoch()) {
-                finishTermination(/* areSentAbsent= */ false);
+                finishTermination(/* areAbsent= */ false);
               } else if (isSuspended || hasClone) {
                 compareAppends(operation, backoff, range);
               } else if (range != null) {
                 queue.commitAppends(range.endSequence());
-                finishTermination(/* areSentAbsent= */ true);
+                finishTermination(/* areAbsent= */ true);
               } else {
                 backoff.scheduleRetry(cluster.getLoop(), () -> resolveAppends(operation, backoff));
               }
@@ -552,18 +550,18 @@ final class OwnedLog implements CallDispatcher.PendingCall {
         endSequence,
         outcome -> {
           if (outcome == AppendComparison.Outcome.EQUAL) {
-            finishTermination(/* areSentAbsent= */ true);
+            finishTermination(/* areAbsent= */ true);
           } else if (outcome == AppendComparison.Outcome.DIFFERENT) {
             hasClone = true;
-            finishTermination(/* areSentAbsent= */ true);
+            finishTermination(/* areAbsent= */ true);
           } else if (outcome == AppendComparison.Outcome.AMBIGUOUS) {
             hasClone = true;
-            finishTermination(/* areSentAbsent= */ false);
+            finishTermination(/* areAbsent= */ false);
           } else if (outcome == AppendComparison.Outcome.TRUNCATED && hasClone) {
-            finishTermination(/* areSentAbsent= */ false);
+            finishTermination(/* areAbsent= */ false);
           } else if (outcome == AppendComparison.Outcome.TRUNCATED && range != null) {
             queue.commitAppends(endSequence);
-            finishTermination(/* areSentAbsent= */ true);
+            finishTermination(/* areAbsent= */ true);
           } else {
             backoff.scheduleRetry(cluster.getLoop(), () -> resolveAppends(operation, backoff));
           }
@@ -592,12 +590,16 @@ final class OwnedLog implements CallDispatcher.PendingCall {
     }
   }
 
+  private boolean hasPendingAppends() {
+    return queue.getAcceptedEnd() > queue.getCommittedEnd();
+  }
+
   private void stopQueue(PuffinException cause) {
     queue.stopAccepting(cause);
     queue.notifyCapacityWaiters();
   }
 
-  private void finishTermination(boolean areSentAbsent) {
+  private void finishTermination(boolean areAbsent) {
     if (termination.isDone()) {
       return;
     }
@@ -608,13 +610,12 @@ final class OwnedLog implements CallDispatcher.PendingCall {
       LOG.warn(
           "A clone of this process has written in the same epoch: log={} epoch={}", name, epoch);
       context.reads().recordAmbiguousAppends(name, epoch, queue.getCommittedEnd());
-      queue.markAllSent();
-    } else if (!areSentAbsent && queue.getSentEnd() > queue.getCommittedEnd()) {
+    } else if (!areAbsent && hasPendingAppends()) {
       context
           .reads()
           .recordUnknownAppend(name, epoch, queue.getCommittedEnd(), queue.createRecordMatcher());
     }
-    queue.failAppends(epoch, requireNonNull(stopCause), areSentAbsent);
+    queue.failAppends(epoch, requireNonNull(stopCause), areAbsent);
     onTerminated.accept(this);
     termination.complete(stopCause);
     context.dispatcher().unregisterCall(this);

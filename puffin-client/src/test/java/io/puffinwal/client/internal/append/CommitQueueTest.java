@@ -65,7 +65,7 @@ final class CommitQueueTest {
     queue.notifyObservers();
     assertThat(outcomes).containsExactly("1 committed", "2 committed");
 
-    queue.failAppends(unsent, 1, new ClosedException("closed"), 0);
+    queue.failAppends(unsent, 1, new ClosedException("closed"), /* areAbsent= */ true);
     assertThat(outcomes).containsExactly("1 committed", "2 committed", "3 failed");
   }
 }
