@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /** Runs a range of seeds on several threads. */
@@ -20,7 +21,7 @@ public final class SeedRunner {
   public static SeedSummary runSeeds(
       long firstSeed,
       long seedCount,
-      Set<Fault> forcedFaults,
+      LongFunction<Simulation.Report> runSeed,
       int threadCount,
       int maxFailureCount,
       Consumer<Simulation.Report> listener) {
@@ -33,7 +34,7 @@ public final class SeedRunner {
             if (index >= seedCount) {
               return;
             }
-            Simulation.Report report = Simulation.runSeed(firstSeed + index, forcedFaults, null);
+            Simulation.Report report = runSeed.apply(firstSeed + index);
             summary.addReport(report);
             listener.accept(report);
           }

@@ -65,10 +65,13 @@ public final class SeedSummary {
     }
   }
 
+  public synchronized String formatTotals() {
+    return "seedCount=%d failureCount=%d eventCount=%d simulatedSeconds=%d"
+        .formatted(seedCount, failures.size(), eventCount, simulatedTime.toSeconds());
+  }
+
   @Override
   public synchronized String toString() {
-    return "seedCount=%d failureCount=%d eventCount=%d simulatedSeconds=%d unreached=%s"
-        .formatted(
-            seedCount, failures.size(), eventCount, simulatedTime.toSeconds(), listUnreached());
+    return formatTotals() + " unreached=" + listUnreached();
   }
 }

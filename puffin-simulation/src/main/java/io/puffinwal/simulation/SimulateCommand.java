@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -51,6 +52,11 @@ public final class SimulateCommand implements Callable<Integer> {
       paramLabel = "FAULT",
       description = "Inject these faults often in every seed. --coverage lists the names.")
   private Set<Fault> forcedFaults = EnumSet.noneOf(Fault.class);
+
+  @Option(
+      names = "--false-statements",
+      description = "Lose records through trust-disks, and check only that no reader skips one.")
+  private boolean makesFalseStatements;
 
   @Option(
       names = "--coverage",
@@ -101,7 +107,7 @@ public final class SimulateCommand implements Callable<Integer> {
         SeedRunner.runSeeds(
             firstSeed,
             seedCount,
-            forcedFaults,
+            seed -> runSeed(seed, null),
             threadCount,
             maxFailureCount,
             report -> {
@@ -113,8 +119,14 @@ public final class SimulateCommand implements Callable<Integer> {
     if (printsCoverage) {
       summary.printCoverage(out);
     }
-    out.printf("%s elapsedSeconds=%.1f%n", summary, (System.nanoTime() - startNanos) / 1e9);
+    out.printf("%s elapsedSeconds=%.1f%n", makesFalseStatements ? summary.formatTotals() : summary, (System.nanoTime() - startNanos) / 1e9);
     return summary.getFailureCount() == 0 ? 0 : 1;
+  }
+
+  private Simulation.Report runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    return makesFalseStatements
+        ? Simulation.runFalseStatements(seed, traceOutput)
+        : Simulation.runSeed(seed, forcedFaults, traceOutput);
   }
 
   private void runScale(int nodeCount, int writerCount, PrintWriter out) {
@@ -129,7 +141,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private int traceSeed(long seed, PrintWriter out) {
     Simulation.Report report =
-        Simulation.runSeed(seed, forcedFaults, line -> out.print(line + "\n"));
+        runSeed(seed, line -> out.print(line + "\n"));
     Violation violation = report.violation();
     if (violation != null) {
       Throwable cause = violation.getCause();

@@ -16,6 +16,7 @@ import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.runtime.Violation;
+import io.puffinwal.simulation.statement.FalseStatementRun;
 import io.puffinwal.simulation.workload.RandomWorkload;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import java.time.Duration;
@@ -94,15 +95,35 @@ public final class Simulation {
     FaultInjector faults =
         new FaultInjector(simulation.cluster, forcedFaults, simulation::startClient);
     simulation.cluster.getNetwork().addObserver(faults);
-    Violation violation = null;
-    try {
-      simulation.runRounds(faults, forcedFaults.contains(Fault.OUTAGE_SEQUENCE));
-    } catch (Violation e) {
-      violation = e;
-    } catch (RuntimeException e) {
-      violation = new Violation(Violation.Invariant.NO_UNEXPECTED_ERROR, e.toString(), e);
-    }
+    Violation violation =
+        findViolation(
+            () -> simulation.runRounds(faults, forcedFaults.contains(Fault.OUTAGE_SEQUENCE)));
     return simulation.createReport(seed, violation, faults);
+  }
+
+  /** Runs {@code seed} as a {@link FalseStatementRun}. */
+  public static Report runFalseStatements(long seed, @Nullable Consumer<String> traceOutput) {
+    var scheduler = new Scheduler(seed, traceOutput);
+    Violation violation = findViolation(new FalseStatementRun(scheduler)::runOutages);
+    return new Report(
+        seed,
+        violation,
+        scheduler.getDigest(),
+        scheduler.getEventCount(),
+        Duration.ofNanos(scheduler.getNowNanos()),
+        Map.of(),
+        Map.of());
+  }
+
+  private static @Nullable Violation findViolation(Runnable run) {
+    try {
+      run.run();
+      return null;
+    } catch (Violation e) {
+      return e;
+    } catch (RuntimeException e) {
+      return new Violation(Violation.Invariant.NO_UNEXPECTED_ERROR, e.toString(), e);
+    }
   }
 
   private void runRounds(FaultInjector faults, boolean isSequenceForced) {

@@ -19,7 +19,7 @@ class SeedSetTest {
   void fixedSeedsHoldAllInvariantsAndReachEveryRarePath() {
     SeedSummary summary =
         SeedRunner.runSeeds(
-            0, SEED_COUNT, Set.of(), Runtime.getRuntime().availableProcessors(), 10, report -> {});
+            0, SEED_COUNT, seed -> Simulation.runSeed(seed, null), Runtime.getRuntime().availableProcessors(), 10, report -> {});
 
     assertThat(summary.listFailures())
         .extracting(report -> "bin/simulate --trace " + report.seed() + ": " + report.violation())

@@ -57,6 +57,12 @@ public final class Violation extends RuntimeException {
      * MAJORITY_DURABILITY} covers all others.
      */
     CONSUMER,
+
+    /**
+     * Also after a false statement to {@code trust-disks}, a consumer, tail or standby fails or
+     * receives records again, and never skips one. After true statements it does neither.
+     */
+    NO_SKIPPED_RECORD,
     TIMESTAMP,
     FEATURE_LEVEL,
 

@@ -1,0 +1,120 @@
+package io.puffinwal.simulation.statement;
+
+import io.puffinwal.client.LogConsumer;
+import io.puffinwal.client.LogPage;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.simulation.statement.RunContext.Application;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The successive instances of one consumer in one process. Together they must receive the
+ * predecessor of each record, and without a rollback no record whose commit was acknowledged.
+ */
+final class ChainedConsumer {
+  private final RunContext context;
+  private final Application application;
+  private final String name;
+  private final boolean checksPredecessors;
+  private final Set<Long> receivedIds = new HashSet<>(Set.of(ChainedRecord.NO_ID));
+  private final Set<Long> committedIds = new HashSet<>();
+
+  /** An instance may commit the pages of an earlier one, even after the loss of their records. */
+  private final List<LogPage> uncommittedPages = new ArrayList<>();
+
+  private final double commitChance;
+  private final double restartChance;
+  private final double maxDelayMillis;
+  private boolean isRegistered;
+
+  /** {@code checksPredecessors} requires that the registration precedes every truncation. */
+  ChainedConsumer(
+      RunContext context, Application application, String name, boolean checksPredecessors) {
+    this.context = context;
+    this.application = application;
+    this.name = name;
+    this.checksPredecessors = checksPredecessors;
+    commitChance = context.random.pickInt(5, 50, 100) / 100.0;
+    restartChance = context.random.pickInt(0, 2, 20) / 100.0;
+    maxDelayMillis = context.random.pickInt(10, 300, 5000);
+  }
+
+  boolean isRegistered() {
+    return isRegistered;
+  }
+
+  boolean hasReceived(long recordId) {
+    return receivedIds.contains(recordId);
+  }
+
+  void startInstance() {
+    Set<Long> excludedIds = Set.copyOf(committedIds);
+    context.handleResult(
+        application.client().openConsumer(name, "log"),
+        instance -> {
+          isRegistered = true;
+          pollPages(instance, excludedIds);
+        },
+        this::handleFailure);
+  }
+
+  private void handleFailure(Throwable failure) {
+    context.checkFailure("consumer " + name, failure);
+    context.scheduleTask(application, 3000, this::startInstance);
+  }
+
+  private void pollPages(LogConsumer instance, Set<Long> excludedIds) {
+    context.handleResult(
+        instance.pollPages(Duration.ofSeconds(1)),
+        pages -> {
+          pages.forEach(page -> checkPage(page, excludedIds));
+          uncommittedPages.addAll(pages);
+          if (context.random.drawChance(commitChance)) {
+            commitPages(instance);
+          }
+          if (!context.isQuiescent && context.random.drawChance(restartChance)) {
+            instance.close();
+            context.scheduleTask(application, 10_000, this::startInstance);
+          } else {
+            context.scheduleTask(
+                application, maxDelayMillis, () -> pollPages(instance, excludedIds));
+          }
+        },
+        failure -> {
+          instance.close();
+          handleFailure(failure);
+        });
+  }
+
+  private void checkPage(LogPage page, Set<Long> excludedIds) {
+    for (LogRecord record : page.records()) {
+      ChainedRecord chained = ChainedRecord.decode(record);
+      String values =
+          "consumer=%s log=%s record=%s payload=%s"
+              .formatted(name, page.logName(), record, chained);
+      context.scheduler.writeTrace("received:", values);
+      context.require(
+          !checksPredecessors || hasReceived(chained.predecessorId()),
+          "A consumer has skipped a record: " + values);
+      context.require(
+          context.rollbackCount > 0 || !excludedIds.contains(chained.id()),
+          "A committed record is delivered again after true statements: " + values);
+      receivedIds.add(chained.id());
+    }
+  }
+
+  private void commitPages(LogConsumer instance) {
+    List<LogPage> pages = List.copyOf(uncommittedPages);
+    uncommittedPages.clear();
+    context.handleResult(
+        instance.commitPages(pages),
+        _ ->
+            pages.stream()
+                .flatMap(page -> page.records().stream())
+                .forEach(record -> committedIds.add(ChainedRecord.decode(record).id())),
+        _ -> {});
+  }
+}
