@@ -1,7 +1,5 @@
 package io.puffinwal.simulation;
 
-import io.puffinwal.simulation.fault.Fault;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

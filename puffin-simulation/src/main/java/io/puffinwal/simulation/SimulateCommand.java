@@ -119,7 +119,10 @@ public final class SimulateCommand implements Callable<Integer> {
     if (printsCoverage) {
       summary.printCoverage(out);
     }
-    out.printf("%s elapsedSeconds=%.1f%n", makesFalseStatements ? summary.formatTotals() : summary, (System.nanoTime() - startNanos) / 1e9);
+    out.printf(
+        "%s elapsedSeconds=%.1f%n",
+        makesFalseStatements ? summary.formatTotals() : summary,
+        (System.nanoTime() - startNanos) / 1e9);
     return summary.getFailureCount() == 0 ? 0 : 1;
   }
 
@@ -140,8 +143,7 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private int traceSeed(long seed, PrintWriter out) {
-    Simulation.Report report =
-        runSeed(seed, line -> out.print(line + "\n"));
+    Simulation.Report report = runSeed(seed, line -> out.print(line + "\n"));
     Violation violation = report.violation();
     if (violation != null) {
       Throwable cause = violation.getCause();

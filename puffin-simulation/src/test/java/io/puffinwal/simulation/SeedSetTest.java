@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -19,7 +18,12 @@ class SeedSetTest {
   void fixedSeedsHoldAllInvariantsAndReachEveryRarePath() {
     SeedSummary summary =
         SeedRunner.runSeeds(
-            0, SEED_COUNT, seed -> Simulation.runSeed(seed, null), Runtime.getRuntime().availableProcessors(), 10, report -> {});
+            0,
+            SEED_COUNT,
+            seed -> Simulation.runSeed(seed, null),
+            Runtime.getRuntime().availableProcessors(),
+            10,
+            report -> {});
 
     assertThat(summary.listFailures())
         .extracting(report -> "bin/simulate --trace " + report.seed() + ": " + report.violation())

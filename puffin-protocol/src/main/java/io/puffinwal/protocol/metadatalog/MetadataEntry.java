@@ -2,6 +2,7 @@ package io.puffinwal.protocol.metadatalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.puffinwal.protocol.LogPosition;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param opening known if and only if {@code epoch} writes timestamps
  * @param maxTimestampMillis R28: no record of a closed segment has a greater timestamp
  * @param history the epochs before {@code epoch}
+ * @param boundaries R26: ascending, with one for each history number above 0 under which the log
+ *     was opened. They are never archived or forgotten
  */
 @RecordBuilder
 public record MetadataEntry(
@@ -42,12 +45,14 @@ public record MetadataEntry(
     List<Segment> segments,
     Opening opening,
     long maxTimestampMillis,
-    EpochHistory history)
+    EpochHistory history,
+    List<HistoryBoundary> boundaries)
     implements MetadataEntryBuilder.With {
 
   /** Stands for the entry of a log that was never created. */
   public static final MetadataEntry NONE =
-      new MetadataEntry(0, 0, 0, 0, 0, true, List.of(), Opening.UNKNOWN, 0, EpochHistory.EMPTY);
+      new MetadataEntry(
+          0, 0, 0, 0, 0, true, List.of(), Opening.UNKNOWN, 0, EpochHistory.EMPTY, List.of());
 
   /** Returns the segment that receives appends, or null if the log is deleted. */
   public @Nullable Segment findOpenSegment() {
@@ -130,7 +135,86 @@ public record MetadataEntry(
         List.copyOf(newSegments),
         newOpening,
         maxTimestampMillis,
-        history.addEpoch(epoch, epochStartSequence, endSequence, opening));
+        history.addEpoch(epoch, epochStartSequence, endSequence, opening),
+        boundaries);
+  }
+
+  /**
+   * R26: adds the boundary of {@code historyNumber} to the first entry of an epoch, which derives
+   * from {@code previous}, unless the log has reached that number.
+   */
+  public MetadataEntry startHistory(long historyNumber, MetadataEntry previous) {
+    if (historyNumber <= getHistoryNumber()) {
+      return this;
+    }
+    var boundary =
+        new HistoryBoundary(
+            historyNumber, epoch, epochStartSequence, previous.epoch, previous.epochStartSequence);
+    return withBoundaries(Stream.concat(boundaries.stream(), Stream.of(boundary)).toList());
+  }
+
+  /** Returns the history number of this entry's epoch. */
+  public long getHistoryNumber() {
+    return findHistoryNumber(Long.MAX_VALUE);
+  }
+
+  /** Returns the history number of the epoch that holds or would hold {@code sequence}. */
+  public long findHistoryNumber(long sequence) {
+    for (int index = boundaries.size() - 1; index >= 0; index--) {
+      if (boundaries.get(index).startSequence() <= sequence) {
+        return boundaries.get(index).historyNumber();
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the position after this log's records below {@code sequence}. */
+  public LogPosition findPosition(long sequence) {
+    return new LogPosition(findHistoryNumber(sequence - 1), findEpoch(sequence - 1), sequence);
+  }
+
+  /**
+   * Returns false if the log has lost a record before {@code position}. This entry must have been
+   * read after the last of those was committed: an older one may return false without a loss.
+   */
+  public boolean containsPosition(LogPosition position) {
+    return findCommonEnd(position) == position.sequence();
+  }
+
+  /** Returns {@code position}, or the one at its {@link #findCommonEnd} if records are lost. */
+  public LogPosition rewindPosition(LogPosition position) {
+    return containsPosition(position) ? position : findPosition(findCommonEnd(position));
+  }
+
+  /**
+   * R26: returns a sequence below which this log has the records that a reader at {@code position}
+   * has read. It is the position's own sequence unless records are lost or this entry is older.
+   */
+  public long findCommonEnd(LogPosition position) {
+    long historyNumber = 0;
+    long firstEpoch = 0;
+    long lastEpoch = epoch;
+    long lastStartSequence = epochStartSequence;
+    long endSequence = Long.MAX_VALUE;
+    for (HistoryBoundary boundary : boundaries) {
+      if (boundary.historyNumber() > position.historyNumber()) {
+        lastEpoch = boundary.previousEpoch();
+        lastStartSequence = boundary.previousStartSequence();
+        endSequence = boundary.startSequence();
+        break;
+      }
+      historyNumber = boundary.historyNumber();
+      firstEpoch = boundary.epoch();
+    }
+    boolean isEpochKnown = position.epoch() != LogPosition.UNKNOWN_EPOCH;
+    if (historyNumber != position.historyNumber()
+        || (isEpochKnown && position.epoch() < firstEpoch)) {
+      // The open that started the reader's history is lost, and with it the point of divergence.
+      return 0;
+    }
+    // A lost open may have discarded uncommitted records of lastEpoch that the log has kept.
+    boolean isOtherEpoch = isEpochKnown && position.epoch() != lastEpoch;
+    return Math.min(position.sequence(), isOtherEpoch ? lastStartSequence : endSequence);
   }
 
   /** R28: raises the greatest timestamp to {@code timestampMillis}, if that is higher. */

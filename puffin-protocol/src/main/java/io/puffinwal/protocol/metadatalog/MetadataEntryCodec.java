@@ -13,36 +13,40 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Format 4 of a {@link MetadataEntry}. Every field without a type is a varint. A delta is relative
- * to the previous element's epoch, end or expiry, and to 0 for the first element. Format 3, which
- * is written unless an opening is known, has no opening ({@link OpeningCodec}) or maxTimestamp.
- * Format 2 also has no archives. Format 1 also has no heldCount, ownerId or expiryDelta. The
- * heldCount is truncationPoint - retainedSequence.
+ * Format 5 of a {@link MetadataEntry}. Every field without a type is a varint. A delta is relative
+ * to the previous element's epoch, end or expiry, and to 0 for the first element. Format 4, which
+ * is written for an entry without boundaries, ends before them. Format 3, which is written unless
+ * an opening is known, also has no opening ({@link OpeningCodec}) or maxTimestamp. Format 2 also
+ * has no archives. Format 1 also has no heldCount, ownerId or expiryDelta. The heldCount is
+ * truncationPoint - retainedSequence.
  *
  * <pre>
  * entry   = formatVersion:u8  isDeleted  epoch  epochStartSequence  committedTruncationPoint
  *           truncationDelta  heldCount  segmentCount  segment*  opening  maxTimestamp
  *           archiveCount  archive*  oldestResolvableEpoch  rangeCount  range*
+ *           boundaryCount  boundary*
  * archive = epoch  ordinal  firstEpochDelta  (lastEpoch - firstEpoch)  startDelta  recordCount
  *           segmentCount  rangeCount  expirySeconds
  * content = formatVersion:u8  segmentCount  segment*  rangeCount  range*
  * segment = epochDelta  ordinal  partition  startDelta  recordCount  closing  ownerId:u64
  * closing = 0 if the segment is open, else 1 + closingEpoch - epoch
  * range   = epochDelta  startDelta  recordCount  expiryDelta (zigzag-encoded)  opening
+ * boundary = historyNumber  epoch  startSequence  previousEpoch  previousStartSequence
  * </pre>
  */
 public final class MetadataEntryCodec {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final int HEADER_FIELD_COUNT = 7;
 
   private MetadataEntryCodec() {}
 
   /** Returns the payload of the metadata log record that holds {@code entry}. */
   public static byte[] encode(MetadataEntry entry) {
-    boolean hasOpenings = entry.opening().isKnown();
+    int formatVersion = !entry.boundaries().isEmpty() ? 5 : entry.opening().isKnown() ? 4 : 3;
+    boolean hasOpenings = formatVersion >= 4;
     return Wire.encode(
         out -> {
-          out.writeByte(hasOpenings ? FORMAT_VERSION : 3);
+          out.writeByte(formatVersion);
           writeFields(
               out,
               entry.isDeleted() ? 1 : 0,
@@ -59,6 +63,9 @@ public final class MetadataEntryCodec {
           writeArchives(out, entry.history().archives());
           writeFields(out, entry.history().oldestResolvableEpoch());
           writeRanges(out, entry.history().ranges(), hasOpenings);
+          if (formatVersion >= 5) {
+            Wire.writeList(out, entry.boundaries(), MetadataEntryCodec::writeBoundary);
+          }
         });
   }
 
@@ -67,7 +74,7 @@ public final class MetadataEntryCodec {
     boolean hasOpenings = content.ranges().stream().anyMatch(range -> range.opening().isKnown());
     return Wire.encode(
         out -> {
-          out.writeByte(hasOpenings ? FORMAT_VERSION : 3);
+          out.writeByte(hasOpenings ? 4 : 3);
           writeSegments(out, content.segments());
           writeRanges(out, content.ranges(), hasOpenings);
         });
@@ -211,6 +218,21 @@ public final class MetadataEntryCodec {
     }
   }
 
+  private static void writeBoundary(HistoryBoundary boundary, ByteBuf out) {
+    writeFields(
+        out,
+        boundary.historyNumber(),
+        boundary.epoch(),
+        boundary.startSequence(),
+        boundary.previousEpoch(),
+        boundary.previousStartSequence());
+  }
+
+  private static HistoryBoundary readBoundary(ByteBuf in) {
+    return new HistoryBoundary(
+        readDelta(in, 0), readDelta(in, 0), readDelta(in, 0), readDelta(in, 0), readDelta(in, 0));
+  }
+
   private static void writeFields(ByteBuf out, long... values) {
     for (long value : values) {
       Wire.writeVarLong(out, value);
@@ -256,7 +278,8 @@ public final class MetadataEntryCodec {
             readSegments(in, formatVersion),
             formatVersion < 4 ? Opening.UNKNOWN : new OpeningCodec().readOpening(in),
             formatVersion < 4 ? 0 : Wire.readVarLong(in),
-            readHistory(in, formatVersion));
+            readHistory(in, formatVersion),
+            formatVersion < 5 ? List.of() : Wire.readList(in, MetadataEntryCodec::readBoundary));
     checkInvariants(entry);
     return entry;
   }
@@ -358,6 +381,16 @@ public final class MetadataEntryCodec {
       check(
           range.epoch() < entry.epoch() && range.endSequence() <= entry.epochStartSequence(),
           "a range does not precede the entry's epoch");
+    }
+    long historyNumber = 0;
+    for (HistoryBoundary boundary : entry.boundaries()) {
+      check(
+          boundary.historyNumber() > historyNumber
+              && boundary.epoch() <= entry.epoch()
+              && boundary.previousStartSequence() <= boundary.startSequence()
+              && boundary.startSequence() <= entry.epochStartSequence(),
+          "a history boundary is out of order");
+      historyNumber = boundary.historyNumber();
     }
     long coveredEnd = entry.retainedSequence();
     for (Archive archive : entry.history().archives()) {

@@ -214,9 +214,9 @@ final class MetadataEntryTest {
 
   @Test
   void refusesALaterFormat() {
-    assertThatThrownBy(() -> MetadataEntryCodec.decode(new byte[] {5}))
+    assertThatThrownBy(() -> MetadataEntryCodec.decode(new byte[] {6}))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("version=5");
+        .hasMessageContaining("version=6");
   }
 
   private static MetadataEntry createFormat1Entry() {
