@@ -18,6 +18,7 @@
     <module>puffin-storage</module>
     <module>puffin-server</module>
     <module>puffin-testkit</module>
+    <module>puffin-restore</module>
     <module>puffin-simulation</module>
     <module>puffin-console</module>
     <module>puffin-bench</module>
@@ -117,6 +118,11 @@
       <dependency>
         <groupId>io.puffinwal</groupId>
         <artifactId>puffin-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.puffinwal</groupId>
+        <artifactId>puffin-restore</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

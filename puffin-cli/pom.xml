@@ -19,6 +19,10 @@
       <artifactId>puffin-bench</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-restore</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -4,6 +4,7 @@ import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
+import io.puffinwal.restore.RestoreException;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -48,6 +49,7 @@ final class ErrorReporter {
       case OutcomeUnknownException e ->
           printError(stderr, e.getMessage(), ExitCodes.OUTCOME_UNKNOWN);
       case PuffinException e -> printError(stderr, e.getMessage(), ExitCodes.FAILURE);
+      case RestoreException e -> printError(stderr, e.getMessage(), ExitCodes.FAILURE);
       case ClusterOperationException e ->
           printError(
               stderr,

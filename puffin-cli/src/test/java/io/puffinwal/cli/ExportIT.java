@@ -30,7 +30,7 @@ class ExportIT {
     String command = "node export --directory " + String.join(" --directory ", dataDirectories);
 
     List<String> records = new ArrayList<>();
-    for (String line : runner.runSuccessfully(command).stdout().lines().toList()) {
+    for (String line : listRecordLines(runner.runSuccessfully(command))) {
       JsonNode record = new ObjectMapper().readTree(line);
       records.add(
           "%s %s %s"
@@ -45,7 +45,7 @@ class ExportIT {
 
     assertThat(records)
         .containsExactly("deleted 1 payload=null", "open 0 e", "shard 1 b", "shard 2 c");
-    assertThat(runner.runSuccessfully(command + " --prefix sh").stdout().lines())
+    assertThat(listRecordLines(runner.runSuccessfully(command + " --prefix sh")))
         .hasSize(2)
         .allMatch(line -> line.contains("\"committed\":true"));
 
@@ -56,11 +56,20 @@ class ExportIT {
     // Two intact directories supply the records, but cannot prove that neither is an older copy.
     Files.write(Path.of(dataDirectories.getFirst(), "journal-000000000000"), new byte[5000]);
     var repaired = runner.runCommand(command).assertExitCode(1);
-    assertThat(repaired.stdout().lines()).hasSize(4);
+    assertThat(listRecordLines(repaired)).hasSize(4);
+    assertThat(repaired.stdout()).contains("{\"problem\":");
     assertThat(repaired.stderr())
         .contains(
             "warning: " + dataDirectories.getFirst(),
             "may be missing: they need the intact, current directories of nodeIds=[a1]")
         .doesNotContain("No given directory", "in no given directory", "two histories");
+  }
+
+  /** Also checks that the export has its header and its trailer. */
+  private static List<String> listRecordLines(CommandRunner.Result export) {
+    List<String> lines = export.stdout().lines().toList();
+    assertThat(lines.getFirst()).startsWith("{\"header\":");
+    assertThat(lines.getLast()).startsWith("{\"trailer\":{\"lineCount\":" + (lines.size() - 1));
+    return lines.stream().filter(line -> line.startsWith("{\"log\":")).toList();
   }
 }

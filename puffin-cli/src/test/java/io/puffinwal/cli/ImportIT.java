@@ -2,8 +2,14 @@ package io.puffinwal.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.LogConsumer;
+import io.puffinwal.client.LogPage;
+import io.puffinwal.client.PuffinClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -18,17 +24,17 @@ class ImportIT {
     var runner = new CommandRunner(Files.createDirectory(directory.resolve("target")));
     runner.startCluster("");
     try {
-      Files.write(file, List.of(lines.get(0), lines.get(1), lines.get(3)));
-      var gap = runner.runCommand("log import " + file, "");
-      gap.assertExitCode(1);
-      assertThat(gap.stderr()).contains("record 3", "expectedSequence=2");
-      assertThat(runner.runCommand("log import /dev/null").assertExitCode(1).stderr())
-          .contains("not a regular file");
+      String export = String.join("\n", lines);
+      String cutExport = String.join("\n", lines.subList(0, 3));
+      assertRefused(runner, cutExport, "has no trailer");
+      assertRefused(runner, String.join("\n", lines.subList(2, lines.size())), "has changed");
+      assertRefused(runner, export.replace("\"ZA==\"", "\"ZQ==\""), "has changed");
+      assertRefused(runner, "", "is empty");
       assertThat(runner.runSuccessfully("log list").stdout()).doesNotContain("empty");
 
       // An interrupted import, and two repetitions. The file has a BOM and CRLF line ends.
-      Files.write(file, lines.subList(0, 2));
-      runner.runSuccessfully("log import " + file);
+      runner.runCommand("log import - --accept-unverified", cutExport).assertExitCode(0);
+      runner.runCommand("log import - --prefix sh", export).assertExitCode(0);
       Files.writeString(file, "\uFEFF" + String.join("\r\n", lines));
       runner.runSuccessfully("log import " + file);
       runner.runSuccessfully("log import " + file);
@@ -43,15 +49,54 @@ class ImportIT {
       assertThat(runner.runCommand("log append empty", "z\n").stdout()).isEqualTo("2\n");
       assertThat(runner.runSuccessfully("log list").stdout()).doesNotContain("unused");
       assertThat(runner.runCommand("log append unused", "s\n").stdout()).isEqualTo("3\n");
-      Path deletionFile = Files.writeString(directory.resolve("deletion.jsonl"), lines.getLast());
-      assertThat(runner.runCommand("log import " + deletionFile).assertExitCode(1).stderr())
+      assertThat(runner.runCommand("log import --prefix unused " + file).assertExitCode(1).stderr())
           .contains("log=unused exists with other records");
       assertThat(runner.runSuccessfully("log read unused").stdout()).isEqualTo("s\n");
-      var changed = runner.runCommand("log import " + file, "");
+      var changed = runner.runCommand("log import --prefix empty " + file, "");
       changed.assertExitCode(1);
       assertThat(changed.stderr()).contains("log=empty exists with other records");
     } finally {
       runner.stopCluster();
+    }
+  }
+
+  @Test
+  void restoresTheCursorAndTheHeldRecordsOfAConsumer(@TempDir Path directory) throws Exception {
+    var source = new CommandRunner(Files.createDirectory(directory.resolve("source")));
+    JsonNode sourceManifest = source.startCluster("");
+    try (PuffinClient client = connectClient(sourceManifest)) {
+      try (LogConsumer consumer = client.openConsumer("warehouse", "ledger/").join()) {
+        source.runCommand("log append ledger/1", "a\n").assertExitCode(0);
+        consumer.commitPages(consumer.pollPages(Duration.ofMinutes(1)).join()).join();
+      }
+      source.runCommand("log append ledger/1", "b\nc\nd\n").assertExitCode(0);
+      source.runSuccessfully("log truncate ledger/1 --below 3 --yes");
+    } finally {
+      source.stopCluster();
+    }
+    List<String> dataDirectories = sourceManifest.findValuesAsText("dataDirectory");
+    String exportCommand = "node export --directory ";
+    String failedExport = source.runCommand(exportCommand + dataDirectories.getFirst()).stdout();
+    String export =
+        source
+            .runSuccessfully(exportCommand + String.join(" --directory ", dataDirectories))
+            .stdout();
+
+    var target = new CommandRunner(Files.createDirectory(directory.resolve("target")));
+    try (PuffinClient client = connectClient(target.startCluster(""))) {
+      assertRefused(target, failedExport, "--accept-incomplete");
+      assertThat(target.runCommand("log import -", export).assertExitCode(0).stdout())
+          .contains("Imported 1 logs with 1 records.", "Restored 1 consumers");
+
+      assertThat(target.runSuccessfully("log read ledger/1").stdout()).isEqualTo("d\n");
+      assertThat(client.listConsumerCursors("warehouse").join())
+          .containsExactly(new ConsumerCursor("warehouse", "ledger/1", 1, 3, 4));
+      try (LogConsumer consumer = client.openConsumer("warehouse", "ledger/").join()) {
+        LogPage page = consumer.pollPages(Duration.ofMinutes(1)).join().getFirst();
+        assertThat(page.records().getFirst().payload()).containsExactly('b');
+      }
+    } finally {
+      target.stopCluster();
     }
   }
 
@@ -70,7 +115,7 @@ class ImportIT {
     try {
       for (int lineCount : new int[] {3, 4, 4}) {
         Files.write(file, lines.subList(0, lineCount));
-        runner.runSuccessfully("log import " + file);
+        runner.runSuccessfully("log import --accept-unverified " + file);
       }
 
       runner.runCommand("log append token --epoch 7", "x\n").assertExitCode(1);
@@ -105,7 +150,7 @@ class ImportIT {
                   .mapToObj(index -> formatRecord(index, index + 1, timestampMillis))
                   .toList());
 
-      runner.runSuccessfully("log import " + file);
+      runner.runSuccessfully("log import --accept-unverified " + file);
       runner.runCommand("log append payments", "b\n").assertExitCode(0);
 
       for (int epoch : new int[] {2, 3}) {
@@ -126,7 +171,7 @@ class ImportIT {
     try {
       for (int lineCount : new int[] {1, 2}) {
         Files.write(file, lines.subList(0, lineCount));
-        runner.runSuccessfully("log import " + file);
+        runner.runSuccessfully("log import --accept-unverified " + file);
       }
 
       runner.runCommand("log append payments --epoch 8", "b\n").assertExitCode(0);
@@ -148,8 +193,8 @@ class ImportIT {
     var runner = new CommandRunner(directory);
     List<String> dataDirectories = runner.startCluster("").findValuesAsText("dataDirectory");
     try {
-      runner.runSuccessfully("log import " + file);
-      runner.runSuccessfully("log import " + file);
+      runner.runSuccessfully("log import --accept-unverified " + file);
+      runner.runSuccessfully("log import --accept-unverified " + file);
 
       runner.runCommand("log append payments --epoch 2", "b\n").assertExitCode(0);
     } finally {
@@ -170,7 +215,7 @@ class ImportIT {
     List<String> dataDirectories = source.startCluster("").findValuesAsText("dataDirectory");
     try {
       // Epoch 9 is only in the reservation of "payments", and only in the metadata of "idle".
-      source.runSuccessfully("log import " + file);
+      source.runSuccessfully("log import --accept-unverified " + file);
       source.runCommand("log append idle --epoch 7", "a\n").assertExitCode(0);
       source.runSuccessfully("log recover idle --epoch 9 --yes");
     } finally {
@@ -212,7 +257,7 @@ class ImportIT {
           Files.writeString(
               directory.resolve("records.jsonl"), formatRecord(0, 1, timestampMillis));
 
-      runner.runSuccessfully("log import " + file);
+      runner.runSuccessfully("log import --accept-unverified " + file);
       runner.runCommand("log append payments", "b\n").assertExitCode(0);
 
       assertThat(runner.runCommand("log resolve payments --sequence 1 --epoch 2").toString())
@@ -229,8 +274,8 @@ class ImportIT {
     var runner = new CommandRunner(directory);
     runner.startCluster("");
     try {
-      runner.runSuccessfully("log import " + file);
-      runner.runSuccessfully("log import " + file);
+      runner.runSuccessfully("log import --accept-unverified " + file);
+      runner.runSuccessfully("log import --accept-unverified " + file);
 
       runner.runCommand("log append payments --epoch " + (1L << 62), "b\n").assertExitCode(1);
       assertThat(runner.runCommand("log append payments", "b\n").stdout()).isEqualTo("1\n");
@@ -256,7 +301,11 @@ class ImportIT {
               directory.resolve("records.jsonl"),
               "{\"log\":\"deleted\",\"sequence\":0,\"payloadBase64\":\"YQ==\"}");
 
-      assertThat(runner.runCommand("log import " + file).assertExitCode(1).stderr())
+      assertThat(
+              runner
+                  .runCommand("log import --accept-unverified " + file)
+                  .assertExitCode(1)
+                  .stderr())
           .contains("deleted earlier");
       assertThat(runner.runSuccessfully("log list").stdout()).doesNotContain("deleted");
     } finally {
@@ -287,11 +336,24 @@ class ImportIT {
                   .toList());
 
       runner
-          .waitForOutput("log import --timeout 3s " + file, "maxRetainedBytes=100KiB")
+          .waitForOutput(
+              "log import --accept-unverified --timeout 3s " + file, "maxRetainedBytes=100KiB")
           .assertExitCode(1);
     } finally {
       runner.stopCluster();
     }
+  }
+
+  private static void assertRefused(CommandRunner runner, String export, String expectedReason)
+      throws Exception {
+    assertThat(runner.runCommand("log import -", export).assertExitCode(1).stderr())
+        .contains(expectedReason);
+  }
+
+  private static PuffinClient connectClient(JsonNode manifest) {
+    return PuffinClient.createBuilder(manifest.get("endpoints").asText())
+        .setOperationTimeout(Duration.ofMinutes(1))
+        .build();
   }
 
   private static String formatRecord(long sequence, long epoch, long timestampMillis) {

@@ -49,6 +49,8 @@ class ModuleRulesTest {
         .definedBy("io.puffinwal.micrometer..")
         .layer("testkit")
         .definedBy("io.puffinwal.testkit..")
+        .layer("restore")
+        .definedBy("io.puffinwal.restore..")
         .layer("console")
         .definedBy("io.puffinwal.console..")
         .layer("bench")
@@ -69,6 +71,8 @@ class ModuleRulesTest {
         .mayOnlyAccessLayers("client")
         .whereLayer("testkit")
         .mayOnlyAccessLayers("protocol", "runtime", "client", "server")
+        .whereLayer("restore")
+        .mayOnlyAccessLayers("protocol", "client")
         .whereLayer("console")
         .mayOnlyAccessLayers("protocol", "runtime", "client")
         .whereLayer("bench")
@@ -129,6 +133,7 @@ class ModuleRulesTest {
             "io.puffinwal.bench..",
             "io.puffinwal.console..",
             "io.puffinwal.micrometer..",
+            "io.puffinwal.restore..",
             "io.puffinwal.testkit..")
         .should()
         .dependOnClassesThat()

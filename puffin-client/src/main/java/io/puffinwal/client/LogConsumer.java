@@ -20,8 +20,9 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A record stays readable for a registered consumer until that has committed it, even if the
  * log's owner truncates it. Each log's records arrive in order. The next open delivers the
- * uncommitted ones again, so deduplicate by log name and sequence. Stop if a repeated record
- * differs from your copy: an operator has then given up that history.
+ * uncommitted ones again, so deduplicate by log name and sequence. Stop if a repeated record's
+ * payload differs from your copy: an operator has then given up that history. Its epoch may differ,
+ * because a restore changes that.
  *
  * <p>The consumer may skip records only if their truncation or deletion was requested before its
  * first open returned, or another instance with its name has committed them.

@@ -1,6 +1,6 @@
 package io.puffinwal.cli.node;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
+import io.puffinwal.cli.export.ExportWriter;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.ReadOnlyCommand;
@@ -8,10 +8,7 @@ import io.puffinwal.console.StandardOutput;
 import io.puffinwal.storage.engine.DataDirectory;
 import io.puffinwal.storage.engine.OfflineStore;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,13 +20,13 @@ import picocli.CommandLine.Option;
 @Command(
     name = "export",
     description = {
-      "Print the records in stopped nodes' data directories, one JSON object per line.",
+      "Print the records and consumers in stopped nodes' data directories as JSON lines.",
       "Needs no cluster and changes nothing. Several directories are merged. Exits with 1, after"
           + " printing all that it can, unless they prove that the export is complete and consistent."
     },
     footer = {
       "%nExample:",
-      "  puffin node export --directory /mnt/a1 --directory /mnt/b1 > records.jsonl"
+      "  puffin node export --directory /mnt/a1 --directory /mnt/b1 --directory /mnt/c1 > records.jsonl"
     })
 final class ExportCommand implements Callable<Integer>, ReadOnlyCommand {
   @Option(
@@ -60,22 +57,10 @@ final class ExportCommand implements Callable<Integer>, ReadOnlyCommand {
   }
 
   private void exportStores(Map<Path, OfflineStore> stores) throws IOException {
-    var clusterIds = stores.values().stream().map(OfflineStore::getClusterId).distinct().toList();
-    if (clusterIds.size() > 1) {
-      throw new CommandException(
-          ExitCodes.USAGE,
-          "the directories belong to different clusters: clusterIds=" + clusterIds);
-    }
-    ExportSources sources = new ExportSources(stores);
-    List<List<Path>> histories = sources.listHistories();
-    if (histories.size() > 1) {
-      throw new CommandException(
-          "the directories hold different histories of the cluster, so nothing was exported. Export each group separately: "
-              + histories);
-    }
-    List<String> problems = new ArrayList<>(sources.listCoverageProblems());
-    problems.addAll(printRecords(List.copyOf(stores.values()), sources));
-    // Damage counts as a problem above unless other directories replace what it destroyed.
+    var writer = new ExportWriter(StandardOutput.openStream());
+    List<String> problems = StoreExporter.exportStores(stores, prefix, writer::writeLine);
+    writer.writeTrailer();
+    // Damage is among the problems unless other directories replace what it destroyed.
     stores.forEach(
         (directory, store) ->
             store
@@ -85,27 +70,5 @@ final class ExportCommand implements Callable<Integer>, ReadOnlyCommand {
       throw new CommandException(
           "the export may be incomplete:\n  " + String.join("\n  ", problems));
     }
-  }
-
-  private List<String> printRecords(List<OfflineStore> stores, ExportSources sources)
-      throws IOException {
-    var mapper = new ObjectMapper();
-    OutputStream stdout = StandardOutput.openStream();
-    List<String> problems =
-        new RecordExporter(
-                stores,
-                sources::isSource,
-                prefix,
-                record -> {
-                  try {
-                    stdout.write(mapper.writeValueAsBytes(record));
-                    stdout.write('\n');
-                  } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                  }
-                })
-            .exportRecords();
-    stdout.flush();
-    return problems;
   }
 }

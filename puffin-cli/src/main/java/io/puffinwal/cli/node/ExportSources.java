@@ -2,6 +2,7 @@ package io.puffinwal.cli.node;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.CommitSet;
+import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.metadata.StoredClusterState;
@@ -68,6 +69,11 @@ final class ExportSources {
                     .noneMatch(
                         other -> other.size() > history.size() && other.containsAll(history)))
         .toList();
+  }
+
+  /** Returns the consumers of the latest cluster state. There must be one history. */
+  ConsumerRegistry getConsumers() {
+    return latestState == null ? ConsumerRegistry.EMPTY : latestState.consumers();
   }
 
   private boolean isAncestor(Path directory, StoredClusterState state) {

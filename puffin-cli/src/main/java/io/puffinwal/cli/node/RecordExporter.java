@@ -2,7 +2,9 @@ package io.puffinwal.cli.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.puffinwal.cli.export.ExportLine.RecordLine;
 import io.puffinwal.cli.node.ReplicaAgreement.Replica;
+import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Position;
@@ -30,37 +32,10 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the replicas of stopped nodes into each log's retained records. Single use. */
+/**
+ * Merges the replicas of stopped nodes into each log's retained records and cursors. Single use.
+ */
 final class RecordExporter {
-  /**
-   * One line of an export.
-   *
-   * @param sequence null if no given directory has a metadata entry that lists the segment
-   * @param lastEpoch the last epoch in the log's metadata entry or reservation, which may have no
-   *     record; 0 if no given directory has an entry
-   * @param payloadBase64 null in the last line of a log without readable records, which has its end
-   *     sequence
-   * @param timestampMillis 0 if the record has none
-   * @param index the record's offset in the segment
-   * @param committed false if these disks do not prove a commit; it may still have been
-   *     acknowledged
-   * @param truncated true if the record is below the log's truncation point, but not yet released
-   * @param deleted true in the only line of a deleted log, which has its end sequence
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Only serialized.
-  record ExportedRecord(
-      String log,
-      @Nullable Long sequence,
-      long epoch,
-      long lastEpoch,
-      int segmentOrdinal,
-      long index,
-      boolean committed,
-      boolean truncated,
-      boolean deleted,
-      long timestampMillis,
-      byte @Nullable [] payloadBase64) {}
-
   private final Map<LogName, Map<QuorumLogId, List<Replica>>> replicasByName = new TreeMap<>();
   private final Map<LogName, List<ReplicaState>> metadataStatesByName = new HashMap<>();
 
@@ -79,7 +54,8 @@ final class RecordExporter {
   private final Map<LogName, Deletion> deletionByName = new TreeMap<>();
 
   private final Set<String> problems = new LinkedHashSet<>();
-  private final Consumer<ExportedRecord> output;
+  private final Consumer<? super RecordLine> output;
+  private final ConsumerExporter consumers;
   private final BiPredicate<OfflineStore, Integer> isSource;
   private long readableCount;
 
@@ -91,7 +67,9 @@ final class RecordExporter {
       List<OfflineStore> stores,
       BiPredicate<OfflineStore, Integer> isSource,
       String prefix,
-      Consumer<ExportedRecord> output) {
+      ConsumerExporter consumers,
+      Consumer<? super RecordLine> output) {
+    this.consumers = consumers;
     this.isSource = isSource;
     this.output = output;
     for (OfflineStore store : stores) {
@@ -174,17 +152,18 @@ final class RecordExporter {
                     .orElse(ReplicaState.EMPTY)),
             replicasById);
     String contradiction = ReplicaAgreement.compareStates(replicasById);
+    Map<QuorumLogId, String> omissionsById = new TreeMap<>();
     for (ReplicaState state : metadataStates) {
-      if (contradiction == null) {
-        contradiction =
-            ReplicaAgreement.compareEntries(name, entry, decodeEntry(name, state), replicasById);
-      }
+      omissionsById.putAll(
+          ReplicaAgreement.findOmittedSegments(
+              name, entry, decodeEntry(name, state), replicasById));
     }
     long initialCount = readableCount;
     int initialProblemCount = problems.size();
     Map<QuorumLogId, Segment> segmentsById = new HashMap<>();
     entry.segments().forEach(segment -> segmentsById.put(segment.getId(name), segment));
     segmentsById.keySet().forEach(id -> replicasById.putIfAbsent(id, List.of()));
+
     long releasedSequence = computeReleasedSequence(name, entry, replicasById);
     long startSequence =
         Math.max(releasedSequence, computeTruncationPoint(name, entry, replicasById));
@@ -195,6 +174,7 @@ final class RecordExporter {
           && !id.isMetadataLog()
           && !id.isArchive()
           && !hasTombstone(replicas)
+          && (segmentsById.containsKey(id) || !omissionsById.containsKey(id))
           && (segmentsById.containsKey(id)
               || isNewerThanEntry(id, entry)
               || replicas.stream()
@@ -207,12 +187,13 @@ final class RecordExporter {
                           archive.containsEpoch(id.epoch())
                               && archive.hasSegmentsFrom(releasedSequence))
                   != null)) {
+        Segment segment = segmentsById.get(id);
         contradiction =
             exportSegment(
                 id,
-                segmentsById.get(id),
+                segment,
                 Reservation.getLastEpoch(entry),
-                releasedSequence,
+                segment == null ? 0 : Math.max(0, releasedSequence - segment.startSequence()),
                 startSequence,
                 replicas);
       }
@@ -221,9 +202,42 @@ final class RecordExporter {
       problems.add(
           "The directories hold two histories of log=%s: %s. Export each history's directories separately."
               .formatted(name, contradiction));
-    } else if (readableCount == initialCount && problems.size() == initialProblemCount) {
+      return;
+    }
+    if (readableCount == initialCount && problems.size() == initialProblemCount) {
       exportEndSequence(name, entry, startSequence);
     }
+    omissionsById.forEach(
+        (id, omission) ->
+            exportOmittedRecords(id, omission, entry, requireNonNull(replicasById.get(id))));
+    consumers.exportCursors(name, entry, mergeCursors(replicasById));
+  }
+
+  /**
+   * R15: a deleted segment that was recreated can commit a fenced writer's records. These disks do
+   * not distinguish them from the acknowledged records of another history.
+   */
+  private void exportOmittedRecords(
+      QuorumLogId id, String omission, MetadataEntry entry, List<Replica> replicas) {
+    long listedCount =
+        entry.segments().stream()
+            .filter(segment -> segment.getId(id.name()).equals(id))
+            .mapToLong(segment -> segment.endSequence() - segment.startSequence())
+            .sum();
+    String contradiction =
+        exportSegment(id, null, Reservation.getLastEpoch(entry), listedCount, 0, replicas);
+    problems.add(
+        "Records that log=%s omits are from a fenced writer or from another history: %s."
+            .formatted(
+                id.name(), contradiction == null ? omission : omission + ", and " + contradiction));
+  }
+
+  /** R26: a cursor only grows, and counts only records that its consumer has processed. */
+  private static Cursors mergeCursors(Map<QuorumLogId, List<Replica>> replicasById) {
+    return replicasById.values().stream()
+        .flatMap(List::stream)
+        .map(replica -> replica.log().getState().cursors())
+        .reduce(Cursors.NONE, Cursors::mergeWith);
   }
 
   /** R20: a lost or former member's position counts only as far as it is committed. */
@@ -286,7 +300,7 @@ final class RecordExporter {
     if (segment != null) {
       long lastEpoch = Reservation.getLastEpoch(entry);
       output.accept(
-          new ExportedRecord(
+          new RecordLine(
               name.toString(),
               endSequence,
               /* epoch= */ lastEpoch,
@@ -307,7 +321,7 @@ final class RecordExporter {
   private void exportDeletion(LogName name, Deletion deletion) {
     if (deletion.epoch > 0) {
       output.accept(
-          new ExportedRecord(
+          new RecordLine(
               name.toString(),
               deletion.endSequence,
               deletion.epoch,
@@ -396,10 +410,10 @@ final class RecordExporter {
       QuorumLogId id,
       @Nullable Segment segment,
       long lastEpoch,
-      long releasedSequence,
+      long minIndex,
       long startSequence,
       List<Replica> replicas) {
-    long index = segment == null ? 0 : Math.max(0, releasedSequence - segment.startSequence());
+    long index = minIndex;
     Position commit = segment == null ? Position.ZERO : segment.getCommit(0);
     for (Replica replica : replicas) {
       index = Math.max(index, replica.log().getState().trimIndex());
@@ -441,7 +455,7 @@ final class RecordExporter {
                     segment != null && segment.startSequence() + recordIndex < startSequence;
                 readableCount += isTruncated ? 0 : 1;
                 output.accept(
-                    new ExportedRecord(
+                    new RecordLine(
                         id.name().toString(),
                         segment == null ? null : segment.startSequence() + recordIndex,
                         id.epoch(),

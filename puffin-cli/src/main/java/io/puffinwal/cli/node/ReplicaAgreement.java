@@ -8,12 +8,13 @@ import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.server.replica.ConflictRules;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.engine.OfflineStore;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R22: finds replicas of one log that no single history produces. Each method returns a
+ * R22: finds replicas of one log that no single history produces. Each comparison returns a
  * description, or null if they agree.
  */
 final class ReplicaAgreement {
@@ -35,12 +36,16 @@ final class ReplicaAgreement {
     return null;
   }
 
-  /** Checks that {@code latest} keeps every retained, committed record that {@code other} lists. */
-  static @Nullable String compareEntries(
+  /**
+   * Describes each segment of {@code other} that has a retained, committed record which {@code
+   * latest} omits.
+   */
+  static Map<QuorumLogId, String> findOmittedSegments(
       LogName name,
       MetadataEntry latest,
       MetadataEntry other,
       Map<QuorumLogId, List<Replica>> replicasById) {
+    Map<QuorumLogId, String> descriptionsById = new HashMap<>();
     for (Segment segment : other.segments()) {
       QuorumLogId id = segment.getId(name);
       for (Replica replica : replicasById.getOrDefault(id, List.of())) {
@@ -53,12 +58,14 @@ final class ReplicaAgreement {
         if (holder == null
             || !holder.getId(name).equals(id)
             || holder.startSequence() != segment.startSequence()) {
-          return "the entry of epoch=%d omits sequence=%d, which is committed in segment=%s on nodeId=%s"
-              .formatted(latest.epoch(), lastSequence, id, replica.store.getNodeId());
+          descriptionsById.put(
+              id,
+              "the entry of epoch=%d omits sequence=%d, which is committed in segment=%s on nodeId=%s"
+                  .formatted(latest.epoch(), lastSequence, id, replica.store.getNodeId()));
         }
       }
     }
-    return null;
+    return descriptionsById;
   }
 
   /** Compares {@code records}, which {@code source} returned, with the other intact copies. */

@@ -3,6 +3,7 @@ package io.puffinwal.cli.node;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.cli.export.ExportLine.RecordLine;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
@@ -10,6 +11,7 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.metadatalog.Archive;
@@ -40,6 +42,8 @@ import org.junit.jupiter.api.Test;
 class RecordExporterTest {
   private static final LogName DELETED_NAME = LogName.of("deleted");
   private static final LogName RETAINED_NAME = LogName.of("retained");
+  private static final ConsumerExporter NO_CONSUMERS =
+      new ConsumerExporter(ConsumerRegistry.EMPTY, _ -> {});
   private static final StoreSettings SETTINGS = StoreSettings.createDefault(32 << 20);
 
   @Test
@@ -60,12 +64,13 @@ class RecordExporterTest {
   @Test
   void statesTheEndOfADeletedLogThatOnlyAPageLists() throws IOException {
     QuorumLogId pageId = new QuorumLogId(DELETED_NAME, 0, Long.MAX_VALUE, Integer.MAX_VALUE);
-    List<RecordExporter.ExportedRecord> lines = new ArrayList<>();
+    List<RecordLine> lines = new ArrayList<>();
 
     try (OfflineStore store = createStore(Map.of(pageId, encodeDeletionPage()))) {
       for (String prefix : List.of("del", "other")) {
         assertThat(
-                new RecordExporter(List.of(store, store), (_, _) -> true, prefix, lines::add)
+                new RecordExporter(
+                        List.of(store, store), (_, _) -> true, prefix, NO_CONSUMERS, lines::add)
                     .exportRecords())
             .isEmpty();
       }
@@ -78,7 +83,7 @@ class RecordExporterTest {
   }
 
   @Test
-  void omitsALogWhoseLatestEntryLacksCommittedRecords() throws IOException {
+  void reportsCommittedRecordsThatTheLatestEntryLacks() throws IOException {
     MetadataEntry first = MetadataEntry.NONE.startEpoch(10, 1, 0, 0);
     MetadataEntry second = MetadataEntry.NONE.startEpoch(20, 2, 0, 0).rollSegment(1, 0);
 
@@ -86,8 +91,10 @@ class RecordExporterTest {
         OfflineStore secondStore = createHistory(second, 2, (byte) 2)) {
       assertThat(exportPayloads(List.of(), firstStore)).containsExactly((byte) 1);
       assertThat(exportPayloads(List.of(), secondStore)).containsExactly((byte) 2);
-      assertThat(exportPayloads(List.of("two histories of log=retained"), firstStore, secondStore))
-          .isEmpty();
+      assertThat(
+              exportPayloads(
+                  List.of("the sequences of", "from another history"), firstStore, secondStore))
+          .containsExactly((byte) 2, (byte) 1);
     }
   }
 
@@ -172,6 +179,7 @@ class RecordExporterTest {
             List.of(stores),
             (_, _) -> true,
             "",
+            NO_CONSUMERS,
             record -> payloads.add(requireNonNull(record.payloadBase64())[0]));
     assertThat(exporter.exportRecords())
         .zipSatisfy(
@@ -215,6 +223,7 @@ class RecordExporterTest {
             List.of(stores),
             (_, _) -> true,
             "",
+            NO_CONSUMERS,
             record -> {
               if (!record.deleted()) {
                 logNames.add(record.log());

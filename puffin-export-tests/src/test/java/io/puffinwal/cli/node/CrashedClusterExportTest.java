@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.puffinwal.cli.node.RecordExporter.ExportedRecord;
+import io.puffinwal.cli.export.ExportLine;
+import io.puffinwal.cli.export.ExportLine.ConsumerLine;
+import io.puffinwal.cli.export.ExportLine.Header;
+import io.puffinwal.cli.export.ExportLine.RecordLine;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.protocol.LogName;
@@ -28,6 +31,7 @@ import io.puffinwal.testing.ManualLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -41,15 +45,22 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exports the disks of simulated clusters, and checks the result as the oracle checks a reader. */
 @Tag("slow")
 class CrashedClusterExportTest {
-  private record Export(List<String> problems, List<ExportedRecord> lines) {
-    /** Returns the lines that an import uses. */
-    List<ExportedRecord> selectLines(LogHistory log) {
-      return lines.stream()
+  private record Export(List<String> problems, List<ExportLine> lines) {
+    <T extends ExportLine> List<T> listLines(Class<T> type) {
+      return lines.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    List<RecordLine> listRecords() {
+      return listLines(RecordLine.class);
+    }
+
+    /** Returns the lines that readers see after an import. */
+    List<RecordLine> selectLines(LogHistory log) {
+      return listRecords().stream()
           .filter(line -> line.log().equals(log.getName()) && !line.truncated())
           .toList();
     }
@@ -95,7 +106,9 @@ class CrashedClusterExportTest {
     Export export = exportDisks(snapshotDisks(cluster.listNodes()));
 
     assertThat(export.problems).isEmpty();
-    assertThat(export.lines).map(ExportedRecord::truncated).containsExactly(true, true, false);
+    assertThat(export.listRecords()).map(RecordLine::truncated).containsExactly(true, true, false);
+    assertThat(export.listLines(ConsumerLine.class))
+        .containsExactly(new ConsumerLine("feed", "log", "", false));
   }
 
   @Test
@@ -113,9 +126,8 @@ class CrashedClusterExportTest {
     Export export = exportDisks(snapshotDisks(cluster.listNodes()));
 
     assertThat(export.problems).isEmpty();
-    assertThat(export.lines)
-        .extracting(
-            ExportedRecord::sequence, ExportedRecord::deleted, ExportedRecord::payloadBase64)
+    assertThat(export.listRecords())
+        .extracting(RecordLine::sequence, RecordLine::deleted, RecordLine::payloadBase64)
         .containsExactly(tuple(3L, true, null));
   }
 
@@ -176,17 +188,23 @@ class CrashedClusterExportTest {
     assertThat(exportDisks(disks).problems).isNotEmpty();
   }
 
+  /** Such copies equal the directories of a cluster that stopped at that time. */
   @Test
-  @ExpectedToFail(
-      value = "Older copies of all directories equal those of a cluster that stopped then",
-      withExceptions = AssertionError.class)
-  void reportsThatAllDirectoriesAreOlderCopies() throws IOException {
+  void statesTheTimeOfOlderCopiesOfAllDirectories() throws IOException {
     startCluster(1, 1);
     appendRecords(1);
     Map<String, MemoryDisk.Snapshot> disks = snapshotDisks(cluster.listNodes());
+    runMillis(5_000);
     appendRecords(1);
 
-    assertThat(exportDisks(disks).problems).isNotEmpty();
+    Export export = exportDisks(disks);
+
+    assertThat(export.problems).isEmpty();
+    assertThat(export.listRecords()).hasSize(1);
+    assertThat(export.listLines(Header.class))
+        .map(Header::lastRecordTime)
+        .containsExactly(
+            Instant.ofEpochMilli(export.listRecords().getFirst().timestampMillis()).toString());
   }
 
   @Test
@@ -194,15 +212,12 @@ class CrashedClusterExportTest {
     startCluster(1, 1);
     waitForValue(appendRecords(3).deleteLog());
 
-    assertThat(exportDisks(snapshotDisks(cluster.listNodes())).lines)
-        .map(ExportedRecord::sequence)
+    assertThat(exportDisks(snapshotDisks(cluster.listNodes())).listRecords())
+        .map(RecordLine::sequence)
         .containsExactly(3L);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The commit position of the recreated segment counts as a second history",
-      withExceptions = AssertionError.class)
   void exportsALogWhoseDeletedSegmentWasRecreatedWithAFencedRecord() throws IOException {
     startCluster(
         1,
@@ -213,8 +228,8 @@ class CrashedClusterExportTest {
 
     Export export = exportDisks(snapshotDisks(cluster.listNodes()));
 
-    assertThat(export.selectLines(log)).map(ExportedRecord::sequence).containsExactly(0L, 1L, 2L);
-    assertThat(export.problems).isEmpty();
+    assertThat(export.selectLines(log)).map(RecordLine::sequence).containsExactly(0L, 1L, 2L, null);
+    assertThat(export.problems).last().asString().contains("from a fenced writer");
   }
 
   /** R15: one node receives the record late, and relays it after the tombstones have expired. */
@@ -286,9 +301,9 @@ class CrashedClusterExportTest {
         .orElse(ReplicaState.EMPTY);
   }
 
-  private static void checkLog(LogHistory history, List<ExportedRecord> lines) {
+  private static void checkLog(LogHistory history, List<RecordLine> lines) {
     LogHistory.Bounds bounds = history.getBounds();
-    if (lines.stream().allMatch(ExportedRecord::deleted)) {
+    if (lines.stream().allMatch(RecordLine::deleted)) {
       history.checkNotFound(bounds);
       assertThat(lines).hasSizeLessThan(2).allMatch(line -> line.payloadBase64() == null);
       assertThat(lines.isEmpty() ? Long.valueOf(0) : lines.getFirst().sequence())
@@ -307,7 +322,7 @@ class CrashedClusterExportTest {
                         line.timestampMillis()))
             .toList();
     long startSequence = requireNonNull(lines.getFirst().sequence());
-    assertThat(lines).hasSize(Math.max(1, records.size())).noneMatch(ExportedRecord::deleted);
+    assertThat(lines).hasSize(Math.max(1, records.size())).noneMatch(RecordLine::deleted);
     assertThat(startSequence + records.size()).isGreaterThanOrEqualTo(bounds.endSequence());
     int provenCount =
         (int)
@@ -392,12 +407,7 @@ class CrashedClusterExportTest {
       disk.restoreSnapshot(snapshot.getValue());
       stores.put(Path.of(snapshot.getKey()), new OfflineStore(disk.open(new ManualLoop(random))));
     }
-    ExportSources sources = new ExportSources(stores);
-    List<String> problems = new ArrayList<>(sources.listCoverageProblems());
-    List<ExportedRecord> lines = new ArrayList<>();
-    problems.addAll(
-        new RecordExporter(List.copyOf(stores.values()), sources::isSource, "", lines::add)
-            .exportRecords());
-    return new Export(problems, lines);
+    List<ExportLine> lines = new ArrayList<>();
+    return new Export(StoreExporter.exportStores(stores, "", lines::add), lines);
   }
 }

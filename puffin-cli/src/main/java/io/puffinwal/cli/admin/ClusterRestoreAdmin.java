@@ -1,0 +1,42 @@
+package io.puffinwal.cli.admin;
+
+import io.puffinwal.console.ClientOptions;
+import io.puffinwal.restore.RestoreAdmin;
+import io.puffinwal.restore.SourceConsumer;
+import io.puffinwal.server.metadata.ClusterOperationException;
+
+/** Sends the administrative requests of a restore to the cluster of a command's flags. */
+public final class ClusterRestoreAdmin implements RestoreAdmin, AutoCloseable {
+  private final AdminConnection connection;
+  private final boolean usesTls;
+
+  public ClusterRestoreAdmin(ClientOptions options) {
+    connection = AdminConnection.open(options);
+    usesTls = options.getTlsFiles().isPresent();
+  }
+
+  /** A failure only warns: the consumer keeps its records, and its opens name the wrong owner. */
+  @Override
+  public void assignConsumer(SourceConsumer consumer) {
+    if (!consumer.principal().isEmpty()) {
+      try {
+        connection.getAdmin().assignConsumer(consumer.name(), consumer.principal());
+      } catch (ClusterOperationException.Refused e) {
+        printOwnerWarning(consumer, String.valueOf(e.getMessage()));
+      }
+    } else if (usesTls) {
+      printOwnerWarning(consumer, "It had no owner in the source.");
+    }
+  }
+
+  private static void printOwnerWarning(SourceConsumer consumer, String reason) {
+    System.err.printf(
+        "warning: the owner of consumer=%s was not restored. %s Set it with 'puffin consumer assign'.%n",
+        consumer.name(), reason);
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+}

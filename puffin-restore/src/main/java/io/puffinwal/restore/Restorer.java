@@ -1,0 +1,113 @@
+package io.puffinwal.restore;
+
+import static java.util.stream.Collectors.toMap;
+
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinClientBuilder;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+
+/**
+ * Restores the logs and consumers of a {@link RestoreSource} into a cluster whose applications are
+ * stopped. Thread-safe.
+ *
+ * <ol>
+ *   <li>It compares the cluster with the source, and changes nothing unless each existing log is a
+ *       prefix of the source's.
+ *   <li>It appends the missing records, including the truncated ones.
+ *   <li>It registers the consumers and commits their cursors.
+ *   <li>It truncates the logs. The nodes then hold exactly the records that consumers need.
+ * </ol>
+ *
+ * <p>The cluster is the only record of the progress, so repeating a restore continues it after an
+ * interruption at any point.
+ */
+public final class Restorer {
+  /** Each concurrent log has one record of up to 2 MiB, or one replay, outside the client. */
+  private static final int MAX_CONCURRENT_LOG_COUNT = 16;
+
+  private interface Task<T> {
+    void runTask(T item) throws IOException;
+  }
+
+  private final RestoreSource source;
+  private final RestoreAdmin admin;
+  private final RestoreSettings settings;
+
+  public Restorer(RestoreSource source, RestoreAdmin admin, RestoreSettings settings) {
+    this.source = source;
+    this.admin = admin;
+    this.settings = settings;
+  }
+
+  /**
+   * Restores everything through a client of {@code clientBuilder}, whose restore settings it
+   * replaces. Blocks.
+   *
+   * @throws RestoreException if the cluster contradicts the source or accepts no records
+   * @throws CompletionException with the failure of a client call or of the source
+   */
+  public void restoreSource(PuffinClientBuilder clientBuilder) {
+    List<SourceLog> logs = source.listLogs();
+    try (PuffinClient client =
+        clientBuilder
+            .setFirstSequences(indexByName(logs, SourceLog::firstSequence))
+            .setLastSourceEpochs(indexByName(logs, SourceLog::lastEpoch))
+            .build()) {
+      var consumers = new ConsumerRestorer(client, source);
+      List<LogRestorer> restorers =
+          logs.stream().map(log -> new LogRestorer(client, source, log, settings)).toList();
+      runConcurrently(restorers, restorer -> restorer.verifyTarget(consumers));
+
+      // The writers stay open, because another open could consume an application's next token.
+      Map<SourceLog, LogWriter> untruncatedWriters = new ConcurrentHashMap<>();
+      runConcurrently(
+          restorers,
+          restorer ->
+              restorer.restoreRecords(writer -> untruncatedWriters.put(restorer.getLog(), writer)));
+      consumers.restoreConsumers(admin);
+      runConcurrently(
+          List.copyOf(untruncatedWriters.entrySet()),
+          entry -> entry.getValue().truncateLog(entry.getKey().truncationPoint()).join());
+    }
+  }
+
+  private static Map<String, Long> indexByName(
+      List<SourceLog> logs, Function<SourceLog, Long> getValue) {
+    return logs.stream().collect(toMap(SourceLog::name, getValue));
+  }
+
+  /** Starts no further task after a failure, and throws the first one once all have ended. */
+  private static <T> void runConcurrently(List<T> items, Task<T> task) {
+    var remainingItems = new ConcurrentLinkedQueue<>(items);
+    var firstFailure = new CompletableFuture<Throwable>();
+    try (var executor = Executors.newFixedThreadPool(MAX_CONCURRENT_LOG_COUNT)) {
+      for (int index = 0; index < MAX_CONCURRENT_LOG_COUNT; index++) {
+        executor.execute(
+            () -> {
+              try {
+                T item;
+                while (!firstFailure.isDone() && (item = remainingItems.poll()) != null) {
+                  task.runTask(item);
+                }
+              } catch (Throwable e) {
+                firstFailure.complete(e);
+              }
+            });
+      }
+    }
+    if (firstFailure.isDone()) {
+      throw firstFailure.join() instanceof RuntimeException failure
+          ? failure
+          : new CompletionException(firstFailure.join());
+    }
+  }
+}

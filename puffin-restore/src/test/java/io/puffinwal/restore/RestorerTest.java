@@ -1,0 +1,268 @@
+package io.puffinwal.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.LogConsumer;
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinClientBuilder;
+import io.puffinwal.testkit.TestCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(300)
+class RestorerTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Has the records [10,20), of which those below 16 are truncated. */
+  private static final SourceLog HELD_LOG = createLog("ledger/held", 10, 16, 20);
+
+  private static final SourceConsumer LAGGING_CONSUMER =
+      createConsumer("lagging", Map.of(HELD_LOG.name(), 12L));
+
+  private final TestCluster cluster = TestCluster.start();
+  private final PuffinClient client = createBuilder().build();
+
+  /** The reads of records and the administrative requests that succeed before one fails. */
+  private final AtomicInteger remainingStepCount = new AtomicInteger(Integer.MAX_VALUE);
+
+  private final List<String> assignedNames = new ArrayList<>();
+  private boolean capsTimestamps;
+
+  @AfterEach
+  void closeCluster() {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void consumersResumeAtTheirCursorsWhileReadersStartAtTheTruncationPoint() {
+    restore(
+        List.of(HELD_LOG),
+        LAGGING_CONSUMER,
+        createConsumer("new", Map.of()),
+        createConsumer("current", Map.of(HELD_LOG.name(), 18L)));
+
+    assertRange(HELD_LOG);
+    assertDelivery("lagging", 12, 20);
+    assertDelivery("new", 10, 20);
+    assertDelivery("current", 18, 20);
+    assertThat(assignedNames).containsExactly("lagging", "new", "current");
+  }
+
+  @Test
+  void cursorBeyondTheRestoredRecordsSkipsNoNewRecord() {
+    restore(List.of(HELD_LOG), createConsumer("ahead", Map.of(HELD_LOG.name(), 25L)));
+
+    client.openWriter(HELD_LOG.name()).join().appendRecord(createPayload(20)).join();
+
+    assertDelivery("ahead", 20, 21);
+  }
+
+  /** The first ten steps read records, and the next ones are administrative requests. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 4, 8, 10, 11})
+  void repetitionCompletesAnInterruptedRestore(int stepCount) {
+    SourceConsumer current = createConsumer("current", Map.of(HELD_LOG.name(), 18L));
+    remainingStepCount.set(stepCount);
+    assertThatThrownBy(() -> restore(List.of(HELD_LOG), current, LAGGING_CONSUMER))
+        .hasMessageContaining("Injected failure");
+
+    remainingStepCount.set(Integer.MAX_VALUE);
+    restore(List.of(HELD_LOG), current, LAGGING_CONSUMER);
+
+    assertRange(HELD_LOG);
+    assertDelivery("lagging", 12, 20);
+    assertDelivery("current", 18, 20);
+  }
+
+  @Test
+  void repetitionOpensNoRestoredLog() {
+    SourceLog deleted = new SourceLog("ledger/deleted", 3, 3, 3, true, 1, 0);
+    restore(List.of(deleted, HELD_LOG), LAGGING_CONSUMER);
+
+    restore(List.of(deleted, HELD_LOG), LAGGING_CONSUMER);
+
+    assertThat(client.listLogs("").join()).containsExactly(HELD_LOG.name());
+    assertThat(client.openWriter(HELD_LOG.name(), 2).join().getSettledEndSequence()).isEqualTo(20);
+    assertThat(client.openWriter(deleted.name(), 2).join().getSettledEndSequence()).isEqualTo(3);
+  }
+
+  @Test
+  void restoresMoreLogsAndCursorsThanOneCommitHolds() {
+    List<SourceLog> logs =
+        IntStream.range(0, 1100).mapToObj(index -> createLog("ledger/" + index, 0, 2, 3)).toList();
+    var cursors = new HashMap<String, Long>();
+    logs.forEach(log -> cursors.put(log.name(), 1L));
+
+    restore(logs, createConsumer("feed", cursors));
+
+    assertThat(client.listConsumerCursors("feed").join())
+        .hasSize(logs.size())
+        .extracting(
+            ConsumerCursor::sequence, ConsumerCursor::truncationPoint, ConsumerCursor::endSequence)
+        .containsOnly(tuple(1L, 2L, 3L));
+  }
+
+  @Test
+  void waitsForCapacityThatOtherLogsUse() {
+    List<SourceLog> logs =
+        IntStream.range(0, 4).mapToObj(index -> createLog("ledger/" + index, 0, 0, 9000)).toList();
+
+    restore(logs);
+
+    logs.forEach(this::assertRange);
+  }
+
+  @Test
+  void changesNothingIfAnyLogHasOtherRecords() {
+    client.openWriter("ledger/used").join().appendRecord(new byte[] {42}).join();
+
+    assertThatThrownBy(
+            () -> restore(List.of(HELD_LOG, createLog("ledger/used", 0, 0, 2)), LAGGING_CONSUMER))
+        .hasMessageContaining("log=ledger/used exists with other records");
+
+    assertThat(client.listLogs("").join()).containsExactly("ledger/used");
+    assertThat(client.listConsumers().join()).isEmpty();
+  }
+
+  @Test
+  void changesNothingIfAConsumerHasAnotherPrefix() {
+    client.openConsumer("lagging", "other/").join().close();
+
+    assertThatThrownBy(() -> restore(List.of(HELD_LOG), LAGGING_CONSUMER))
+        .hasMessageContaining("consumer=lagging exists with another prefix");
+
+    assertThat(client.listLogs("").join()).isEmpty();
+  }
+
+  @Test
+  void refusesAConsumerWhoseRecordsAnEarlierRestoreHasOmitted() {
+    restore(List.of(createLog(HELD_LOG.name(), 16, 16, 20)));
+
+    assertThatThrownBy(() -> restore(List.of(HELD_LOG), LAGGING_CONSUMER))
+        .hasMessageContaining("without sequences=[12,16), which consumer=lagging");
+
+    assertThat(client.listConsumers().join()).isEmpty();
+  }
+
+  @Test
+  void restoresRecordsFromTheFutureOnlyWithCappedTimestamps() {
+    long futureMillis = System.currentTimeMillis() + Duration.ofDays(365).toMillis();
+    SourceLog log = new SourceLog("ledger/future", 0, 0, 2, false, 1, futureMillis);
+    assertThatThrownBy(() -> restore(List.of(HELD_LOG, log)))
+        .hasMessageContaining("--cap-timestamps");
+    assertThat(client.listLogs("").join()).isEmpty();
+
+    capsTimestamps = true;
+    restore(List.of(log));
+    restore(List.of(log));
+
+    assertRange(log);
+    assertThat(
+            client
+                .openReader(log.name())
+                .readRecords(1, 2, 100)
+                .join()
+                .getFirst()
+                .timestampMillis())
+        .isBetween(1L, System.currentTimeMillis());
+  }
+
+  private void assertRange(SourceLog log) {
+    assertThat(client.openReader(log.name()).getRange().join())
+        .extracting(LogRange::startSequenceInclusive, LogRange::endSequenceExclusive)
+        .containsExactly(log.truncationPoint(), log.endSequence());
+  }
+
+  private void assertDelivery(String consumerName, long startSequence, long endSequence) {
+    List<LogRecord> records = new ArrayList<>();
+    try (LogConsumer consumer = client.openConsumer(consumerName, "ledger/").join()) {
+      while (records.isEmpty() || records.getLast().sequence() < endSequence - 1) {
+        var pages = consumer.pollPages(TIMEOUT).join();
+        assertThat(pages).isNotEmpty().allSatisfy(page -> records.addAll(page.records()));
+      }
+    }
+    assertThat(records)
+        .map(LogRecord::sequence)
+        .isEqualTo(LongStream.range(startSequence, endSequence).boxed().toList());
+    assertThat(records)
+        .allSatisfy(
+            record -> assertThat(record.payload()).isEqualTo(createPayload(record.sequence())));
+  }
+
+  private PuffinClientBuilder createBuilder() {
+    return PuffinClient.createBuilder(cluster.getEndpoints()).setOperationTimeout(TIMEOUT);
+  }
+
+  private void restore(List<SourceLog> logs, SourceConsumer... consumers) {
+    var source =
+        new RestoreSource() {
+          @Override
+          public List<SourceLog> listLogs() {
+            return logs;
+          }
+
+          @Override
+          public List<SourceConsumer> listConsumers() {
+            return List.of(consumers);
+          }
+
+          @Override
+          public RecordReader openRecords(SourceLog log, long startSequence) {
+            var sequences = LongStream.range(startSequence, log.endSequence()).iterator();
+            return () -> {
+              if (remainingStepCount.getAndDecrement() <= 0) {
+                throw new IOException("Injected failure of the source");
+              }
+              long sequence = sequences.nextLong();
+              return new SourceRecord(
+                  createPayload(sequence),
+                  log.lastTimestampMillis() - (log.endSequence() - 1 - sequence));
+            };
+          }
+        };
+    var admin =
+        new RestoreAdmin() {
+          @Override
+          public void assignConsumer(SourceConsumer consumer) {
+            if (remainingStepCount.getAndDecrement() <= 0) {
+              throw new IllegalStateException("Injected failure of a request");
+            }
+            assignedNames.add(consumer.name());
+          }
+        };
+    new Restorer(source, admin, new RestoreSettings(TIMEOUT, capsTimestamps))
+        .restoreSource(createBuilder());
+  }
+
+  private static SourceLog createLog(
+      String name, long firstSequence, long truncationPoint, long endSequence) {
+    return new SourceLog(
+        name, firstSequence, truncationPoint, endSequence, false, 1, 1000 + endSequence - 1);
+  }
+
+  private static SourceConsumer createConsumer(String name, Map<String, Long> cursorsByLogName) {
+    return new SourceConsumer(name, "ledger/", "", false, cursorsByLogName);
+  }
+
+  private static byte[] createPayload(long sequence) {
+    return new byte[] {(byte) sequence};
+  }
+}
