@@ -52,9 +52,10 @@ class MachineServers(faults.Processes):
             command += [f"--node={node.id}={node.zone}/{node.address}" for node in nodes]
             self.retry_command(command)
         if self.node.id in add_seconds:
+            client_flags = self.layout.list_client_flags(0, self.options)
             faults.sleep_until(self.options.start_time + add_seconds[self.node.id])
             command = [self.puffin, "node", "add", f"{self.node.id}={self.node.zone}/{self.node.address}"]
-            self.retry_command(command + self.layout.list_client_flags(0, self.options.tls))
+            self.retry_command(command + client_flags)
         tls_directory = self.options.tls
         if tls_directory and not (tls_directory / f"puffin-node-{self.node.id}.pem").exists():
             command = [self.puffin, "certificate", "issue", "--directory", tls_directory]

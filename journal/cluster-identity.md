@@ -1,4 +1,4 @@
-Superseded in part by [unconfirmed-cluster](unconfirmed-cluster.md): a minority of the endpoints never decides.
+Superseded by [required-cluster-id](required-cluster-id.md).
 
 # Endpoints of two clusters
 

@@ -1,3 +1,5 @@
+Superseded by [required-cluster-id](required-cluster-id.md).
+
 # A stray endpoint selects no cluster
 
 2027-01-09

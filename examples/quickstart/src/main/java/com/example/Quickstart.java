@@ -6,7 +6,10 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 
-/** Appends a record and reads it back. The only argument is the cluster's endpoints. */
+/**
+ * Appends a record and reads it back. The only argument is the cluster's endpoints. The client
+ * takes its cluster id from {@code PUFFIN_CLUSTER_ID}, and its zone from {@code PUFFIN_ZONE}.
+ */
 public final class Quickstart {
   private Quickstart() {}
 

@@ -10,7 +10,8 @@ import java.util.function.Function;
  * A connection to one cluster, shared by all logs of a process. Thread-safe.
  *
  * <pre>{@code
- * try (PuffinClient client = PuffinClient.createBuilder("host-a1:7400,host-b1:7400").build()) {
+ * try (PuffinClient client = PuffinClient.createBuilder("host-a1:7400,host-b1:7400")
+ *     .setClusterId(clusterId).setZone("a").build()) {
  *   LogWriter writer = client.openWriter("shard-17").join();
  *   long sequence = writer.appendRecord(payload).join();
  * }

@@ -11,6 +11,7 @@ import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.transport.Addresses;
+import io.puffinwal.runtime.transport.ClusterIds;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PuffinClientBuilder {
   private final List<String> endpoints;
-  private UUID clusterId = Hello.ANY_CLUSTER;
-  private String zone = "";
+  private @Nullable UUID clusterId;
+  private @Nullable String zone;
   private Duration operationTimeout = Duration.ofSeconds(10);
   private Duration outcomeRetention = Duration.ofDays(1);
   private int maxEntryItemCount = 512;
@@ -54,9 +55,11 @@ public final class PuffinClientBuilder {
 
   /**
    * Sets the id of the only cluster that the client may use, as {@code puffin cluster status}
-   * prints it. Endpoints of other clusters are then ignored. Default: the cluster that a majority
-   * of the endpoints belongs or belonged to; if two endpoints disagree, operations fail with {@link
-   * RequestRefusedException}.
+   * prints it. A node of another cluster counts as unreachable. Default: the environment variable
+   * {@code PUFFIN_CLUSTER_ID}.
+   *
+   * <p>The id is required unless all endpoints resolve to loopback addresses. If two of those
+   * answer for different clusters, operations fail with {@link RequestRefusedException}.
    */
   public PuffinClientBuilder setClusterId(UUID clusterId) {
     if (clusterId.equals(Hello.ANY_CLUSTER)) {
@@ -68,11 +71,12 @@ public final class PuffinClientBuilder {
 
   /**
    * Sets the zone of this process, whose replicas readers then prefer. If the cluster has no such
-   * zone, every operation fails with a {@link RequestRefusedException} that lists its zones.
-   * Default: none.
+   * zone, every operation fails with a {@link RequestRefusedException} that lists its zones. An
+   * empty name selects no zone. Default: the environment variable {@code PUFFIN_ZONE}. Without
+   * either, reads cross zones, and the first one logs a warning.
    */
   public PuffinClientBuilder setZone(String zone) {
-    this.zone = zone;
+    this.zone = Objects.requireNonNull(zone, "zone");
     return this;
   }
 
@@ -248,23 +252,46 @@ public final class PuffinClientBuilder {
   }
 
   /**
-   * Starts the client's I/O threads. The client connects in the background.
+   * Starts the client's I/O threads. The client connects in the background. Without a cluster id,
+   * this method first resolves the hosts of the endpoints.
    *
-   * @throws IllegalArgumentException if a TLS file is unreadable or invalid
+   * @throws IllegalArgumentException if the {@linkplain #setClusterId cluster id} is missing or
+   *     malformed, or a TLS file is unreadable or invalid
    */
   public PuffinClient build() {
+    return buildInEnvironment(System.getenv());
+  }
+
+  PuffinClient buildInEnvironment(Map<String, String> environment) {
+    UUID configuredId =
+        clusterId != null
+            ? clusterId
+            : ClusterIds.parseClusterId("PUFFIN_CLUSTER_ID", environment.get("PUFFIN_CLUSTER_ID"));
+    String configuredZone =
+        zone != null ? zone : environment.getOrDefault("PUFFIN_ZONE", "").strip();
+    ClientSettings settings =
+        createSettings(
+            ClusterIds.requireClusterId(configuredId, endpoints),
+            configuredZone,
+            /* isZoneMissing= */ zone == null && configuredZone.isEmpty());
     return applyCallbackExecutor(
-        ThreadedClient.start(ioThreadCount, initialIoThreadCount, tls, createSettings()));
+        ThreadedClient.start(ioThreadCount, initialIoThreadCount, tls, settings));
   }
 
   /**
-   * Builds a deterministic client without threads of its own, for simulation. The I/O thread count
-   * and the TLS files do not apply, and {@link PuffinClient#close} does not wait.
+   * Builds a deterministic client without threads of its own, for simulation. The I/O thread count,
+   * the TLS files and environment variables do not apply, the cluster id is optional, and {@link
+   * PuffinClient#close} does not wait.
    */
   public PuffinClient build(EventLoop loop, Network network) {
     List<ClientCore.Transport> transports =
         List.of(new ClientCore.Transport(loop, network, () -> {}));
-    return applyCallbackExecutor(new ClientCore(transports, transports, 1, createSettings()));
+    ClientSettings settings =
+        createSettings(
+            Objects.requireNonNullElse(clusterId, Hello.ANY_CLUSTER),
+            Objects.requireNonNullElse(zone, ""),
+            /* isZoneMissing= */ false);
+    return applyCallbackExecutor(new ClientCore(transports, transports, 1, settings));
   }
 
   /**
@@ -283,11 +310,12 @@ public final class PuffinClientBuilder {
         : new QueuedClient(client, callbackExecutor, maxPendingAppendsPerLog);
   }
 
-  private ClientSettings createSettings() {
+  private ClientSettings createSettings(UUID clusterId, String zone, boolean isZoneMissing) {
     return new ClientSettings(
         endpoints,
         clusterId,
         zone,
+        isZoneMissing,
         operationTimeout,
         outcomeRetention,
         maxEntryItemCount,

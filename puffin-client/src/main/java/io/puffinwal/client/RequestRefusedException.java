@@ -1,9 +1,10 @@
 package io.puffinwal.client;
 
 /**
- * A failure that no retry can fix: permission denied, a failed TLS handshake, another cluster at
- * the address or an unsupported protocol version. A client that knows its cluster id instead
- * retries a server that it cannot authenticate, whose address may be outdated.
+ * A failure that no retry can fix: permission denied, an unknown zone or an unsupported protocol
+ * version. Until a client has first reached its cluster, it also reports that all endpoints belong
+ * to another cluster or refuse the TLS handshake. Later, such a server counts as unreachable,
+ * because its address may be outdated.
  */
 public final class RequestRefusedException extends PuffinException {
   private static final long serialVersionUID = 1;

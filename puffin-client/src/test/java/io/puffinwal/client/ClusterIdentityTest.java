@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client whose endpoints belong to two clusters. */
 @Timeout(120)
@@ -56,37 +59,48 @@ final class ClusterIdentityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An unknown endpoint may belong to the client's own cluster, which is down",
-      withExceptions = AssertionError.class)
-  void connectsThroughTheOnlyReachableEndpoint() throws IOException {
+  void takesTheIdFromTheEnvironmentUnlessItIsSet() {
+    var environment = Map.of("PUFFIN_CLUSTER_ID", cluster.getClusterId() + "\n");
+    PuffinClientBuilder builder = otherCluster.createBuilder();
+
+    try (PuffinClient client = builder.buildInEnvironment(environment)) {
+      assertThatThrownBy(client.openWriter("log")::join)
+          .hasCauseInstanceOf(RequestRefusedException.class);
+    }
+    try (PuffinClient client =
+        builder.setClusterId(otherCluster.getClusterId()).buildInEnvironment(environment)) {
+      assertThat(client.openWriter("log").join().getEpoch()).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "production",
+        "7c9e6679-7425-40de-944b-e07fc1f90ae",
+        "00000000-0000-0000-0000-000000000000"
+      })
+  void refusesAMalformedIdInTheEnvironment(String value) {
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .createBuilder()
+                    .buildInEnvironment(Map.of("PUFFIN_CLUSTER_ID", value))
+                    .close())
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("PUFFIN_CLUSTER_ID", value);
+  }
+
+  @Test
+  void connectsThroughTheOnlyReachableLoopbackEndpoint() throws IOException {
     try (Socket socket = bindRefusingSocket();
+        ServerSocket silentServer = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
         PuffinClient client =
-            createBuilder(socket, cluster.getAddress("a"))
-                .setOperationTimeout(Duration.ofSeconds(10))
+            createBuilder(
+                    socket,
+                    "localhost:" + silentServer.getLocalPort() + "," + cluster.getAddress("a"))
                 .build()) {
-      assertThat(client.openWriter("log").handle((writer, failure) -> failure).join()).isNull();
-    }
-  }
-
-  @Test
-  void connectsThroughTheOnlyReachableEndpointIfTheOtherIsRetired() throws IOException {
-    try (Socket socket = bindRefusingSocket()) {
-      cluster.changeState(state -> state.addFormerAddress("127.0.0.1:" + socket.getLocalPort()));
-      try (PuffinClient client = createBuilder(socket, cluster.getAddress("a")).build()) {
-        assertThat(client.openWriter("log").join().getEpoch()).isEqualTo(1);
-      }
-    }
-  }
-
-  @Test
-  void connectsThroughTheOnlyReachableEndpointIfTheOtherIsAnAliasOfANode() throws IOException {
-    try (Socket socket = bindRefusingSocket()) {
-      String address = "localhost:" + socket.getLocalPort();
-      cluster.changeState(state -> state.withNode(state.getNode("c").withAddress(address)));
-      try (PuffinClient client = createBuilder(socket, cluster.getAddress("a")).build()) {
-        assertThat(client.openWriter("log").join().getEpoch()).isEqualTo(1);
-      }
+      assertThat(client.openWriter("log").join().getEpoch()).isEqualTo(1);
     }
   }
 
@@ -102,87 +116,21 @@ final class ClusterIdentityTest {
   }
 
   @Test
-  void connectsIfAMajorityOfTheEndpointsBelongsToTheCluster() throws IOException {
+  void usesNoOtherClusterWhileThePinnedOneIsDown() throws IOException {
+    String otherEndpoints =
+        String.join(
+            ",",
+            otherCluster.getAddress("a"),
+            otherCluster.getAddress("b"),
+            otherCluster.getAddress("c"));
     try (Socket socket = bindRefusingSocket();
         PuffinClient client =
-            createBuilder(socket, cluster.getAddress("a") + "," + cluster.getAddress("b"))
-                .build()) {
-      assertThat(client.openWriter("log").join().getEpoch()).isEqualTo(1);
-    }
-  }
-
-  @Test
-  void usesNoClusterThatAMajorityOfTheEndpointsDoesNotConfirm() throws IOException {
-    try (Socket socket = bindRefusingSocket();
-        PuffinClient client =
-            createBuilder(socket, otherCluster.getAddress("a"))
-                .setOperationTimeout(Duration.ofSeconds(3))
+            createBuilder(socket, otherEndpoints)
+                .setClusterId(cluster.getClusterId())
+                .setOperationTimeout(Duration.ofSeconds(2))
                 .build()) {
       assertThatThrownBy(client.openWriter("log")::join)
           .hasCauseInstanceOf(UnavailableException.class);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A reused address cannot be distinguished from a retired one while it is unreachable",
-      withExceptions = AssertionError.class)
-  void usesNoOtherClusterThatHasFormerlyUsedAllUnreachableEndpoints() throws IOException {
-    try (Socket socket = bindRefusingSocket()) {
-      otherCluster.changeState(
-          state -> state.addFormerAddress("127.0.0.1:" + socket.getLocalPort()));
-      try (PuffinClient client = createBuilder(socket, otherCluster.getAddress("a")).build()) {
-        assertThat(client.openWriter("log").handle((writer, failure) -> failure).join())
-            .isNotNull();
-      }
-    }
-  }
-
-  @Test
-  void usesNoClusterThatOnlyAFormerAddressConfirms() throws IOException {
-    try (Socket former = bindRefusingSocket();
-        Socket unknown = bindRefusingSocket()) {
-      String formerAddress = "127.0.0.1:" + former.getLocalPort();
-      otherCluster.changeState(state -> state.addFormerAddress(formerAddress));
-      try (PuffinClient client =
-          createBuilder(unknown, formerAddress + "," + otherCluster.getAddress("a"))
-              .setOperationTimeout(Duration.ofSeconds(3))
-              .build()) {
-        assertThatThrownBy(client.openWriter("log")::join)
-            .hasCauseInstanceOf(UnavailableException.class);
-      }
-    }
-  }
-
-  @Test
-  void connectsIfTheOtherEndpointsAreRetiredAndOnePerZoneRemains() throws IOException {
-    assertThat(openWithThreeUnreachableEndpoints(cluster)).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A cluster that is down cannot be distinguished from retired addresses",
-      withExceptions = AssertionError.class)
-  void usesNoOtherClusterWhoseEndpointsAreAllListed() throws IOException {
-    assertThat(openWithThreeUnreachableEndpoints(otherCluster)).isFalse();
-  }
-
-  private static boolean openWithThreeUnreachableEndpoints(StubCluster target) throws IOException {
-    try (Socket first = bindRefusingSocket();
-        Socket second = bindRefusingSocket();
-        Socket third = bindRefusingSocket();
-        PuffinClient client =
-            createBuilder(
-                    first,
-                    String.join(
-                        ",",
-                        "127.0.0.1:" + second.getLocalPort(),
-                        "127.0.0.1:" + third.getLocalPort(),
-                        target.getAddress("a"),
-                        target.getAddress("b"),
-                        target.getAddress("c")))
-                .build()) {
-      return client.openWriter("log").handle((writer, failure) -> failure == null).join();
     }
   }
 

@@ -1,10 +1,12 @@
 package io.puffinwal.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -30,6 +32,18 @@ final class UnknownZoneTest {
                   catchThrowable(client.openReader("log").iterateRecords(0, 1)::hasNext)))
           .hasOnlyElementsOfType(RequestRefusedException.class)
           .allMatch(failure -> failure.getMessage().contains("zone=A validZones=[a, b, c]"));
+    }
+  }
+
+  @Test
+  void takesTheZoneFromTheEnvironmentUnlessItIsSet() throws IOException {
+    Map<String, String> environment = Map.of("PUFFIN_ZONE", "east");
+    try (StubCluster cluster = new StubCluster();
+        PuffinClient client = cluster.createBuilder().buildInEnvironment(environment);
+        PuffinClient zonelessClient =
+            cluster.createBuilder().setZone("").buildInEnvironment(environment)) {
+      assertThatThrownBy(client.openWriter("log")::join).hasMessageContaining("zone=east");
+      zonelessClient.openWriter("log").join().close();
     }
   }
 }

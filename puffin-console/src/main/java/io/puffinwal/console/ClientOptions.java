@@ -2,6 +2,7 @@ package io.puffinwal.console;
 
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
+import io.puffinwal.runtime.transport.ClusterIds;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.time.Duration;
 import java.util.Optional;
@@ -25,8 +26,8 @@ public final class ClientOptions extends OutputOptions {
       paramLabel = "UUID",
       defaultValue = "${env:PUFFIN_CLUSTER_ID}",
       description =
-          "Use only this cluster. Default: $$PUFFIN_CLUSTER_ID, else the one that the endpoints agree on.")
-  private @Nullable UUID clusterId;
+          "Use only this cluster. Required, except on loopback and for 'cluster status'. Default: $$PUFFIN_CLUSTER_ID.")
+  private @Nullable String clusterId;
 
   @Option(
       names = "--timeout",
@@ -67,7 +68,8 @@ public final class ClientOptions extends OutputOptions {
   }
 
   public Optional<UUID> getClusterId() {
-    return Optional.ofNullable(clusterId);
+    return Optional.ofNullable(
+        ClusterIds.parseClusterId("--cluster-id or PUFFIN_CLUSTER_ID", clusterId));
   }
 
   public Duration getTimeout() {

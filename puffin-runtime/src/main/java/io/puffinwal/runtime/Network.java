@@ -3,9 +3,6 @@ package io.puffinwal.runtime;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.message.TrafficClass;
-import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.function.Consumer;
 
 /** Opens connections whose events are delivered on one {@link EventLoop}. */
 public interface Network {
@@ -17,14 +14,6 @@ public interface Network {
   /** Returns an empty buffer for {@link Connection#sendSharedFrames}. The caller releases it. */
   default ByteBuf allocateBuffer(int capacityBytes) {
     return Unpooled.buffer(capacityBytes, capacityBytes);
-  }
-
-  /**
-   * Passes the socket addresses of {@code address} ({@code host:port}) to {@code onResolved}, on
-   * the loop. The list is empty if the host is unknown, or if this network has no name resolution.
-   */
-  default void resolveAddress(String address, Consumer<List<InetSocketAddress>> onResolved) {
-    onResolved.accept(List.of());
   }
 
   /**

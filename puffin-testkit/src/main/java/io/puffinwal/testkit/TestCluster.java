@@ -2,6 +2,7 @@ package io.puffinwal.testkit;
 
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.server.replica.NodeMetrics;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -30,6 +32,7 @@ public final class TestCluster implements AutoCloseable {
 
   private final ZoneIsolator isolator = new ZoneIsolator();
   private final UnknownOutcomeInjector injector = new UnknownOutcomeInjector();
+  private final UUID clusterId = UUID.randomUUID();
   private final NettyRuntime runtime;
   private final String endpoints;
 
@@ -53,7 +56,7 @@ public final class TestCluster implements AutoCloseable {
         new ScratchCluster.Options(
             "test-", nodeCapacityBytes, runtime::connect, acceptor, () -> NodeMetrics.NONE);
     try {
-      endpoints = waitForResult(ScratchCluster.start(runtime, options));
+      endpoints = waitForResult(ScratchCluster.start(runtime, clusterId, options));
     } catch (Throwable e) {
       runtime.close();
       throw e;
@@ -84,6 +87,19 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns a builder with this cluster's endpoints, its id and the zone a. Its client therefore
+   * ignores the variables {@code PUFFIN_CLUSTER_ID} and {@code PUFFIN_ZONE}.
+   */
+  public PuffinClientBuilder createClientBuilder() {
+    return PuffinClient.createBuilder(endpoints).setClusterId(clusterId).setZone("a");
+  }
+
+  /** Returns the argument for {@link PuffinClientBuilder#setClusterId}. */
+  public UUID getClusterId() {
+    return clusterId;
+  }
+
   /** Returns the argument for {@link PuffinClient#createBuilder}. */
   public String getEndpoints() {
     return endpoints;
@@ -102,7 +118,7 @@ public final class TestCluster implements AutoCloseable {
       // Another process may have bound the port by now.
       waitForResult(termination);
     }
-    try (PuffinClient client = PuffinClient.createBuilder(endpoints).build()) {
+    try (PuffinClient client = createClientBuilder().build()) {
       // An open alone would create a misspelled log.
       waitForResult(client.openReader(name).getRange());
       return waitForResult(client.openWriter(name)).getEpoch();

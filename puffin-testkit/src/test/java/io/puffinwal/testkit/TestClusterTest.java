@@ -37,9 +37,7 @@ class TestClusterTest {
   private final PuffinClient client = createClient(cluster);
 
   private static PuffinClient createClient(TestCluster cluster) {
-    return PuffinClient.createBuilder(cluster.getEndpoints())
-        .setOperationTimeout(Duration.ofMinutes(1))
-        .build();
+    return cluster.createClientBuilder().setOperationTimeout(Duration.ofMinutes(1)).build();
   }
 
   @AfterEach
@@ -133,9 +131,7 @@ class TestClusterTest {
     cluster.loseMajority();
     var append = writer.appendRecord(new byte[payloadBytes]);
     try (PuffinClient otherClient =
-        PuffinClient.createBuilder(cluster.getEndpoints())
-            .setOperationTimeout(Duration.ofMillis(500))
-            .build()) {
+        cluster.createClientBuilder().setOperationTimeout(Duration.ofMillis(500)).build()) {
       assertThatThrownBy(otherClient.openWriter("other")::join)
           .hasCauseInstanceOf(UnavailableException.class);
     }

@@ -10,9 +10,13 @@ public abstract class AdminCommand implements Runnable {
 
   @Override
   public final void run() {
-    try (AdminConnection connection = AdminConnection.open(clientOptions)) {
+    try (AdminConnection connection = openConnection()) {
       runWithAdmin(connection.getAdmin());
     }
+  }
+
+  protected AdminConnection openConnection() {
+    return AdminConnection.open(clientOptions);
   }
 
   protected abstract void runWithAdmin(ClusterAdmin admin);

@@ -4,6 +4,7 @@ import io.puffinwal.console.ClientOptions;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.runtime.transport.Addresses;
+import io.puffinwal.runtime.transport.ClusterIds;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.admin.ClusterAdmin;
@@ -19,15 +20,15 @@ public final class AdminConnection implements AutoCloseable {
   private final NettyRuntime runtime;
   private final ClusterAdmin admin;
 
-  /** Connects on first use to the comma-separated {@code endpoints}. */
-  public AdminConnection(String endpoints, @Nullable TlsSettings tls, Duration timeout) {
-    this(endpoints, Hello.ANY_CLUSTER, tls, timeout);
-  }
-
-  private AdminConnection(
-      String endpoints, UUID clusterId, @Nullable TlsSettings tls, Duration timeout) {
+  /**
+   * Connects on first use to the comma-separated {@code endpoints}. {@code clusterId} may be null
+   * only on loopback.
+   */
+  public AdminConnection(
+      String endpoints, @Nullable UUID clusterId, @Nullable TlsSettings tls, Duration timeout) {
     addresses = Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
     addresses.forEach(Addresses::parse);
+    UUID requiredId = ClusterIds.requireClusterId(clusterId, addresses);
     Thread caller = Thread.currentThread();
     runtime =
         NettyRuntime.start(
@@ -38,13 +39,22 @@ public final class AdminConnection implements AutoCloseable {
               caller.getUncaughtExceptionHandler().uncaughtException(caller, failure);
               System.exit(ExitCodes.FAILURE);
             });
-    admin = ClusterAdmin.connect(runtime, runtime, addresses, clusterId, timeout);
+    admin = ClusterAdmin.connect(runtime, runtime, addresses, requiredId, timeout);
   }
 
   public static AdminConnection open(ClientOptions options) {
+    return open(options, options.getClusterId().orElse(null));
+  }
+
+  /** Without a cluster id in {@code options}, uses the cluster that the endpoints agree on. */
+  public static AdminConnection openWithOptionalId(ClientOptions options) {
+    return open(options, options.getClusterId().orElse(Hello.ANY_CLUSTER));
+  }
+
+  private static AdminConnection open(ClientOptions options, @Nullable UUID clusterId) {
     return new AdminConnection(
         options.getEndpoints(),
-        options.getClusterId().orElse(Hello.ANY_CLUSTER),
+        clusterId,
         options.getTlsFiles().orElse(null),
         options.getTimeout());
   }

@@ -64,6 +64,7 @@ final class InitCommand implements Runnable {
           new Result(state.clusterId(), state.zones(), nodes.size(), partitionCount),
           () ->
               ("Initialized cluster %s: %d nodes in zones %s, %d partitions.%n"
+                      + "Applications and commands need PUFFIN_CLUSTER_ID=%1$s%n"
                       + "Next, on each node: puffin node format, then puffin node start.")
                   .formatted(state.clusterId(), nodes.size(), state.zones(), partitionCount));
     }

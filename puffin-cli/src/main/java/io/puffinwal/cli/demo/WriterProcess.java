@@ -26,8 +26,11 @@ final class WriterProcess implements AutoCloseable {
                 JavaCommand.Profile.COMMAND,
                 List.of(),
                 List.of("demo", "writer", "--endpoints", endpoints, "--timeout", "30s")));
-    // The user's TLS variables are meant for another cluster.
-    builder.environment().keySet().removeIf(name -> name.startsWith("PUFFIN_TLS_"));
+    // The user's variables are meant for another cluster.
+    builder
+        .environment()
+        .keySet()
+        .removeIf(name -> name.matches("PUFFIN_(TLS_.*|CLUSTER_ID|ZONE)"));
     process = builder.redirectError(Redirect.INHERIT).start();
     outputReader =
         CompletableFuture.runAsync(

@@ -34,7 +34,9 @@ final class CommandLauncher implements AutoCloseable {
       arguments.add("--tls-key=" + tls.privateKeyFile());
       arguments.add("--tls-ca=" + tls.trustedCertificatesFile());
     }
-    return startCommand(logName, zoneIndex, arguments, Map.of());
+    // The user's variables are meant for another cluster.
+    return startCommand(
+        logName, zoneIndex, arguments, Map.of("PUFFIN_CLUSTER_ID", "", "PUFFIN_ZONE", ""));
   }
 
   /** Starts a command whose output is appended to {@code logs/logName.log}. */

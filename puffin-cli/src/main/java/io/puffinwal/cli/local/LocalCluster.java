@@ -21,6 +21,7 @@ import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,9 +113,21 @@ public final class LocalCluster implements AutoCloseable {
     return zooKeepers;
   }
 
-  /** Returns a builder for a client with every right. */
+  /** Returns nothing until a start has read the id from ZooKeeper. */
+  public Optional<UUID> findClusterId() {
+    try {
+      return Files.exists(clusterIdFile)
+          ? Optional.of(UUID.fromString(Files.readString(clusterIdFile).strip()))
+          : Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns a builder for a client with every right and no zone, whatever the environment. */
   public PuffinClientBuilder createClientBuilder() {
-    PuffinClientBuilder builder = PuffinClient.createBuilder(getEndpoints());
+    PuffinClientBuilder builder = PuffinClient.createBuilder(getEndpoints()).setZone("");
+    findClusterId().ifPresent(builder::setClusterId);
     TlsSettings tls = layout.getOperatorTls();
     return tls == null
         ? builder
@@ -128,7 +141,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public AdminConnection connectAdmin() {
-    return new AdminConnection(getEndpoints(), layout.getOperatorTls(), ADMIN_TIMEOUT);
+    return new AdminConnection(
+        getEndpoints(), findClusterId().orElse(null), layout.getOperatorTls(), ADMIN_TIMEOUT);
   }
 
   /** Starts every process that is not running, and waits until the started nodes serve. */
@@ -201,15 +215,15 @@ public final class LocalCluster implements AutoCloseable {
     }
     NodeConfig config = NodeConfigLoader.loadConfig(node.configFile(), System.getenv());
     if (!DataDirectory.isFormatted(config.dataDirectory())) {
-      UUID clusterId = UUID.fromString(Files.readString(clusterIdFile).strip());
-      DataDirectory.format(config.dataDirectory(), clusterId, node.id(), config.store());
+      DataDirectory.format(
+          config.dataDirectory(), findClusterId().orElseThrow(), node.id(), config.store());
     }
     startProcess(
         node.process(),
         Profile.SERVER,
         createJvmOptions(node),
         List.of("node", "start", "--config", node.configFile().toString()));
-    LocalFiles.writeManifest(layout);
+    LocalFiles.writeManifest(layout, findClusterId().orElse(null));
     return true;
   }
 

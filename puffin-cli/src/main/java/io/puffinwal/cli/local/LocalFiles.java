@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the files that {@link LocalLayout} lists. */
 final class LocalFiles {
@@ -24,7 +26,11 @@ final class LocalFiles {
    *
    * @param environment the variables that point {@code puffin} at this cluster
    */
-  record Manifest(String endpoints, List<ManifestNode> nodes, Map<String, String> environment) {}
+  record Manifest(
+      @Nullable UUID clusterId,
+      String endpoints,
+      List<ManifestNode> nodes,
+      Map<String, String> environment) {}
 
   record ManifestNode(String id, String zone, long pid, String dataDirectory, String adminUrl) {}
 
@@ -41,8 +47,11 @@ final class LocalFiles {
     writeJson(directory.resolve(SPEC_FILE_NAME), spec);
   }
 
-  static Manifest createManifest(LocalLayout layout) {
+  static Manifest createManifest(LocalLayout layout, @Nullable UUID clusterId) {
     var environment = new TreeMap<String, String>();
+    if (clusterId != null) {
+      environment.put("PUFFIN_CLUSTER_ID", clusterId.toString());
+    }
     environment.put("PUFFIN_ENDPOINTS", layout.getEndpoints());
     TlsSettings tls = layout.getOperatorTls();
     if (tls != null) {
@@ -51,6 +60,7 @@ final class LocalFiles {
       environment.put("PUFFIN_TLS_CA", tls.trustedCertificatesFile().toString());
     }
     return new Manifest(
+        clusterId,
         layout.getEndpoints(),
         layout.getNodes().stream()
             .map(
@@ -65,8 +75,8 @@ final class LocalFiles {
         environment);
   }
 
-  static void writeManifest(LocalLayout layout) throws IOException {
-    writeJson(layout.getDirectory().resolve("cluster.json"), createManifest(layout));
+  static void writeManifest(LocalLayout layout, @Nullable UUID clusterId) throws IOException {
+    writeJson(layout.getDirectory().resolve("cluster.json"), createManifest(layout, clusterId));
   }
 
   /** Issues the certificates of the operator and of ZooKeeper. */

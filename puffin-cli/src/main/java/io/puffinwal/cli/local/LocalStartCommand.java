@@ -81,7 +81,8 @@ final class LocalStartCommand implements Callable<Integer> {
       LocalCluster cluster = createOrOpenCluster();
       cluster.detachProcesses();
       cluster.start();
-      LocalFiles.Manifest manifest = LocalFiles.createManifest(cluster.getLayout());
+      LocalFiles.Manifest manifest =
+          LocalFiles.createManifest(cluster.getLayout(), cluster.findClusterId().orElse(null));
       outputOptions.printResult(manifest, () -> formatText(manifest));
     }
     return ExitCodes.SUCCESS;

@@ -6,6 +6,7 @@ import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
@@ -69,6 +70,15 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
 
   private long nextSequence;
   private boolean hasPrintedRecord;
+
+  /** Only a follower causes enough traffic to justify the client's warning of a missing zone. */
+  @Override
+  PuffinClientBuilder createClientBuilder() {
+    PuffinClientBuilder builder = super.createClientBuilder();
+    return follow
+        ? builder
+        : builder.setZone(System.getenv().getOrDefault("PUFFIN_ZONE", "").strip());
+  }
 
   @Override
   void runWithClient(PuffinClient client) throws IOException, InterruptedException {

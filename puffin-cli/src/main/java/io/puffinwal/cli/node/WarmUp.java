@@ -6,6 +6,7 @@ import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.server.warmup.ScratchCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -45,11 +46,14 @@ final class WarmUp {
         new CompletableFuture<Boolean>()
             .completeOnTimeout(true, duration.toNanos(), TimeUnit.NANOSECONDS);
     var _ = cancellation.thenRun(() -> end.complete(true));
+    UUID clusterId = UUID.randomUUID();
     try (NettyRuntime runtime =
         NettyRuntime.start("puffin-warm-up", null, end::completeExceptionally)) {
-      if (CompletableFuture.anyOf(ScratchCluster.start(runtime), end).join()
+      if (CompletableFuture.anyOf(ScratchCluster.start(runtime, clusterId), end).join()
           instanceof String endpoint) {
-        try (PuffinClient client = PuffinClient.createBuilder(endpoint).build()) {
+        // The node's environment may name the id and a zone of the real cluster.
+        try (PuffinClient client =
+            PuffinClient.createBuilder(endpoint).setClusterId(clusterId).setZone("").build()) {
           WarmUp warmUp = new WarmUp(client, recordCount, end);
           for (int index = 0; index < LOG_COUNT; index++) {
             warmUp.runOwner("warm-up/" + index);

@@ -71,7 +71,7 @@ abstract class ClusterFixture {
 
   ClusterAdmin connectAdmin() {
     return closeAfterTest(
-            new AdminConnection(cluster.getCluster().getEndpoints(), null, OPERATION_TIMEOUT))
+            new AdminConnection(cluster.getCluster().getEndpoints(), null, null, OPERATION_TIMEOUT))
         .getAdmin();
   }
 

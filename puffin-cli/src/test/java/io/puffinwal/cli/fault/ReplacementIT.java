@@ -1,7 +1,5 @@
 package io.puffinwal.cli.fault;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.puffinwal.cli.local.LocalNode;
 import io.puffinwal.server.admin.ClusterAdmin;
 import java.util.List;
@@ -33,18 +31,12 @@ class ReplacementIT extends SteadyLoadFixture {
     startLoad();
 
     for (int zone = 0; zone < 3; zone++) {
-      String oldAddress = admin.getClusterState().getNode(oldNodes.get(zone).id()).address();
       admin.undrainNode(newNodes.get(zone).id());
       drainNode(admin, oldNodes.get(zone));
       cluster.wipeNodes(List.of(oldNodes.get(zone)));
       admin.removeNode(oldNodes.get(zone).id());
       load.waitForProgress();
       cluster.waitUntilHealthy();
-      // The endpoint that answers may not know the removal yet.
-      while (admin.getClusterState().nodes().containsKey(oldNodes.get(zone).id())) {
-        Thread.sleep(100);
-      }
-      assertThat(admin.getClusterState().formerAddresses()).contains(oldAddress);
     }
 
     verifyAllRecords();

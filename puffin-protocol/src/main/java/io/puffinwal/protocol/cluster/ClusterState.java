@@ -3,7 +3,6 @@ package io.puffinwal.protocol.cluster;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.soabase.recordbuilder.core.RecordBuilder;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -19,8 +18,8 @@ import java.util.UUID;
  *     TombstoneGenerations}
  * @param controllerNodeId the node that decides placement, or empty
  * @param featureLevel see {@link Release}
- * @param formerAddresses the latest addresses that nodes have left, oldest first. They let a client
- *     distinguish a retired endpoint from one of another cluster that is down
+ * @param formerAddresses written and read only by release 0.3.1, whose checksum of a state covers
+ *     them. They are passed on unchanged until the feature level is raised
  */
 @RecordBuilder
 public record ClusterState(
@@ -35,8 +34,6 @@ public record ClusterState(
     int featureLevel,
     List<String> formerAddresses)
     implements ClusterStateBuilder.With {
-  static final int MAX_FORMER_ADDRESS_COUNT = 256;
-
   public ClusterState {
     zones = List.copyOf(zones);
     nodes = Collections.unmodifiableSortedMap(new TreeMap<>(nodes));
@@ -89,19 +86,6 @@ public record ClusterState(
 
   public ClusterState withController(String nodeId) {
     return withControllerNodeId(nodeId);
-  }
-
-  /** Records {@code address}, unless a node has it. */
-  public ClusterState addFormerAddress(String address) {
-    if (nodes.values().stream().anyMatch(node -> node.address().equals(address))) {
-      return this;
-    }
-    List<String> addresses = new ArrayList<>(formerAddresses);
-    addresses.remove(address);
-    addresses.add(address);
-    return withFormerAddresses(
-        addresses.subList(
-            Math.max(0, addresses.size() - MAX_FORMER_ADDRESS_COUNT), addresses.size()));
   }
 
   /** Adds or replaces {@code node}. */

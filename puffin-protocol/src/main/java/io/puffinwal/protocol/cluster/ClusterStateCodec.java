@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
 public final class ClusterStateCodec {
   private static final int FORMAT_VERSION = 3;
 
-  /** Written only if the state has former addresses, which needs feature level 5. */
+  /** Written only for a state in which release 0.3.1 has recorded former addresses. */
   private static final int FORMAT_VERSION_WITH_FORMER_ADDRESSES = 4;
 
   private static final int FIRST_FORMAT_VERSION_WITH_CONSUMERS = 3;

@@ -23,28 +23,26 @@ class FormerAddressesTest {
           new TreeMap<>(Map.of("a1", NODE)),
           List.of(Membership.createInitial(List.of("a1"))));
 
+  /** Nodes and clients of release 0.3.1 include the addresses in the checksum of each delta. */
   @Test
-  void keepsTheLatestDistinctAddressesThatNoNodeHas() {
-    ClusterState state = STATE;
-    for (int index = 0; index <= ClusterState.MAX_FORMER_ADDRESS_COUNT; index++) {
-      state = state.addFormerAddress("host:" + index);
-    }
+  void passesOnTheAddressesOfFormat4() {
+    byte[] format3 = encodeState(STATE);
+    byte[] format4 =
+        Wire.encode(
+            out -> {
+              out.writeByte(4).writeBytes(format3, 1, format3.length - 1).writeByte(1);
+              Wire.writeString(out, "former:1");
+            });
 
-    assertThat(state.addFormerAddress("host:5").addFormerAddress("current:1").formerAddresses())
-        .hasSize(ClusterState.MAX_FORMER_ADDRESS_COUNT)
-        .doesNotHaveDuplicates()
-        .startsWith("host:1")
-        .endsWith("host:5");
+    ClusterState state = Wire.decode(Unpooled.wrappedBuffer(format4), ClusterStateCodec::decode);
+
+    assertThat(state).isEqualTo(STATE.withFormerAddresses(List.of("former:1")));
+    assertThat(encodeState(state)).isEqualTo(format4);
   }
 
   @Test
-  void encodesThemInFormat4() {
-    ClusterState state = STATE.addFormerAddress("former:1");
-    byte[] encoded = encodeState(state);
-
-    assertThat(encoded[0]).isEqualTo((byte) 4);
-    assertThat(Wire.decode(Unpooled.wrappedBuffer(encoded), ClusterStateCodec::decode))
-        .isEqualTo(state);
+  void writesFormat3WithoutAddresses() {
+    assertThat(encodeState(STATE)).startsWith(3);
   }
 
   private static byte[] encodeState(ClusterState state) {

@@ -1,7 +1,6 @@
 package io.puffinwal.runtime.rpc;
 
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Hello;
@@ -9,7 +8,6 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,23 +25,15 @@ import java.util.stream.Collectors;
  * Fetches the cluster state from the configured endpoints: at first, and again whenever no known
  * node is reachable. Asks one more endpoint after each failure and at each tick. Not thread-safe.
  *
- * <p>While the cluster id is unknown, it asks all endpoints at once and refuses if two belong to
- * different clusters. An endpoint confirms a state if it has sent one, or is a current node address
- * in it, or resolves like one. A former address counts neither way, because another cluster may
- * have reused it. A majority suffices after a brief wait for the others. Once all others have
- * failed, one endpoint per zone suffices too, because a list may keep addresses that the state has
- * not recorded. See journal/unconfirmed-cluster.md.
+ * <p>Without a cluster id, as on loopback, it asks all endpoints at once, and refuses if two
+ * answers name different clusters. See journal/required-cluster-id.md.
  */
 public final class EndpointProbe {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final int CONFIRMATION_WAIT_TICKS = 10;
+  /** The longest wait for further answers after the first one, without a cluster id. */
+  private static final int AGREEMENT_TIMEOUT_TICKS = 20;
 
-  /** A lookup may fail temporarily. */
-  private static final int RESOLUTION_INTERVAL_TICKS = 100;
-
-  private final Network network;
-  private final Map<String, List<InetSocketAddress>> resolutions = new LinkedHashMap<>();
   private final Message stateRequest;
   private final boolean isClusterKnown;
 
@@ -67,7 +57,6 @@ public final class EndpointProbe {
       Message stateRequest,
       Consumer<ClusterState> onState,
       Consumer<Failure> onRefusal) {
-    this.network = network;
     this.stateRequest = stateRequest;
     this.onState = onState;
     this.onRefusal = onRefusal;
@@ -88,10 +77,6 @@ public final class EndpointProbe {
     if (!states.isEmpty() && !isClosed) {
       ticksSinceFirstState++;
       evaluateStates();
-      if (!isClosed
-          && ticksSinceFirstState % RESOLUTION_INTERVAL_TICKS == CONFIRMATION_WAIT_TICKS) {
-        resolveAddresses();
-      }
     }
     askNextEndpoint();
   }
@@ -99,8 +84,7 @@ public final class EndpointProbe {
   /** Returns why no state has been accepted so far. */
   public String describeProblem() {
     if (!states.isEmpty()) {
-      return "endpoints %s have not confirmed the cluster id; remove them or set the cluster id"
-          .formatted(listUnconfirmedChannels().stream().map(NodeChannel::getAddress).toList());
+      return "not all endpoints have answered; set the cluster id, so that one answer suffices";
     }
     List<String> problems = new ArrayList<>();
     for (NodeChannel channel : channels.subList(0, Math.min(3, channels.size()))) {
@@ -158,56 +142,21 @@ public final class EndpointProbe {
       onRefusal.accept(new Failure(Failure.Code.WRONG_IDENTITY, describeDisagreement()));
       return;
     }
-    List<NodeChannel> unidentified = listUnidentifiedChannels();
-    int confirmedCount = channels.size() - unidentified.size();
-    boolean hasMajority = confirmedCount > listUnconfirmedChannels().size();
-    boolean haveAllFailed = failures.keySet().containsAll(unidentified);
-    boolean hasWaited = ticksSinceFirstState >= CONFIRMATION_WAIT_TICKS;
-    // The wait exceeds a channel's backoff, so each failed endpoint has been tried again.
-    boolean hasCompleteList =
-        hasWaited && haveAllFailed && confirmedCount >= getNewestState().zones().size();
-    if (isClusterKnown || hasCompleteList || (hasMajority && (hasWaited || haveAllFailed))) {
-      onState.accept(getNewestState());
+    ClusterState state =
+        Collections.max(states.values(), Comparator.comparingLong(ClusterState::version));
+    if (isClusterKnown
+        || ticksSinceFirstState >= AGREEMENT_TIMEOUT_TICKS
+        || channels.stream().noneMatch(channel -> isAnswerNeeded(channel, state))) {
+      onState.accept(state);
     }
   }
 
-  private ClusterState getNewestState() {
-    return Collections.max(states.values(), Comparator.comparingLong(ClusterState::version));
-  }
-
-  private List<String> listNodeAddresses() {
-    return getNewestState().nodes().values().stream().map(NodeInfo::address).toList();
-  }
-
-  /** Finds the endpoints that are other names of nodes that are down. */
-  private void resolveAddresses() {
-    List<String> addresses = new ArrayList<>(listNodeAddresses());
-    listUnconfirmedChannels().forEach(channel -> addresses.add(channel.getAddress()));
-    for (String address : addresses) {
-      network.resolveAddress(address, resolved -> resolutions.put(address, resolved));
-    }
-  }
-
-  private List<InetSocketAddress> getResolution(String address) {
-    return resolutions.getOrDefault(address, List.of());
-  }
-
-  private List<NodeChannel> listUnconfirmedChannels() {
-    return listUnidentifiedChannels().stream()
-        .filter(channel -> !getNewestState().formerAddresses().contains(channel.getAddress()))
-        .toList();
-  }
-
-  /** Returns the endpoints that have not answered and lead to no current node. */
-  private List<NodeChannel> listUnidentifiedChannels() {
-    List<String> knownAddresses = listNodeAddresses();
-    List<InetSocketAddress> nodeSockets =
-        knownAddresses.stream().flatMap(address -> getResolution(address).stream()).toList();
-    return channels.stream()
-        .filter(channel -> !states.containsKey(channel))
-        .filter(channel -> !knownAddresses.contains(channel.getAddress()))
-        .filter(channel -> Collections.disjoint(nodeSockets, getResolution(channel.getAddress())))
-        .toList();
+  /** A silent node of the cluster that has answered does not delay the client's start. */
+  private boolean isAnswerNeeded(NodeChannel channel, ClusterState state) {
+    return !states.containsKey(channel)
+        && !failures.containsKey(channel)
+        && state.nodes().values().stream()
+            .noneMatch(node -> node.address().equals(channel.getAddress()));
   }
 
   private String describeDisagreement() {

@@ -405,6 +405,28 @@ public final class NodeChannel {
     return Failure.ofUnavailable(describeFailure(cause));
   }
 
+  /**
+   * Another cluster may have reused the address, so only the refusal of a node that has confirmed
+   * its identity keeps its code. After any other, the intended node is unreachable.
+   */
+  private Failure convertHandshakeFailure(Failure failure) {
+    if (failure.isHelloRefusal() || hello.clusterId().equals(Hello.ANY_CLUSTER)) {
+      return addAddress(failure);
+    }
+    if (!getNodeId().isEmpty() || failure.code() == Failure.Code.UNAVAILABLE) {
+      return createFailure(failure.description());
+    }
+    // The EndpointProbe reports a wrong configuration if all endpoints fail in this way.
+    return addAddress(
+        failure.isFromUnidentifiedPeer()
+            ? failure
+            : new Failure(Failure.Code.WRONG_IDENTITY, failure.description()));
+  }
+
+  private Failure addAddress(Failure failure) {
+    return new Failure(failure.code(), describeFailure(failure.description()));
+  }
+
   private String describeFailure(String cause) {
     return (getNodeId().isEmpty() ? address : getNodeId() + " at " + address) + ": " + cause;
   }
@@ -481,7 +503,7 @@ public final class NodeChannel {
             !hasSubscribed && pendingRequests.isEmpty() && tick - lastSendTick >= UNUSED_TICKS;
         boolean isStarting = !isVerified && failure.code() == Failure.Code.UNAVAILABLE;
         refusedSession = isStarting ? this : null;
-        disconnect(new Failure(failure.code(), describeFailure(failure.description())));
+        disconnect(isVerified ? addAddress(failure) : convertHandshakeFailure(failure));
         if (isEvicted && isUnused) {
           // Reconnecting would evict another connection, so the channel waits for its next use.
           lastFailure = null;
@@ -529,7 +551,9 @@ public final class NodeChannel {
       if (!(message instanceof Welcome welcome)) {
         disconnect(createFailure("expected WELCOME, received " + message.getType()));
       } else if (!hello.matchesIdentity(welcome.clusterId(), welcome.nodeId())) {
-        disconnect(new Failure(Failure.Code.WRONG_IDENTITY, describeFailure("reached " + welcome)));
+        disconnect(
+            convertHandshakeFailure(
+                new Failure(Failure.Code.WRONG_IDENTITY, "reached " + welcome)));
       } else {
         isVerified = true;
         pingAgeTicks = -1;

@@ -170,23 +170,6 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
     return connection;
   }
 
-  @Override
-  public void resolveAddress(String address, Consumer<List<InetSocketAddress>> onResolved) {
-    InetSocketAddress name;
-    try {
-      name = Addresses.parse(address);
-    } catch (IllegalArgumentException e) {
-      // A connection to this address reports the cause.
-      onResolved.accept(List.of());
-      return;
-    }
-    resolver.resolveHost(
-        name.getHostString(),
-        hosts ->
-            onResolved.accept(
-                hosts.stream().map(host -> new InetSocketAddress(host, name.getPort())).toList()));
-  }
-
   void resolveAndConnect(NettyConnection connection, String address) {
     try {
       InetSocketAddress name = Addresses.parse(address);

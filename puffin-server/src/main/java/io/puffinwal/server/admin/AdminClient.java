@@ -308,9 +308,13 @@ public final class AdminClient {
     return Objects.requireNonNull(pool);
   }
 
-  private static Failure combineFailures(List<Failure> failures) {
+  /** Another cluster's node is unreachable, unless no endpoint has ever led to anything else. */
+  private Failure combineFailures(List<Failure> failures) {
+    boolean isMisconfigured =
+        latestState == null && failures.stream().allMatch(Failure::isFromUnidentifiedPeer);
     return failures.stream()
         .filter(failure -> failure.code() != Failure.Code.UNAVAILABLE)
+        .filter(failure -> isMisconfigured || !failure.isFromUnidentifiedPeer())
         .findFirst()
         .orElseGet(
             () ->

@@ -55,6 +55,6 @@ final class FeatureLevelChange {
                   level,
                   String.join("; ", causes.stream().limit(MAX_LISTED_CAUSE_COUNT).toList())));
     }
-    return state.withFeatureLevel(level);
+    return state.withFeatureLevel(level).withFormerAddresses(List.of());
   }
 }

@@ -98,10 +98,6 @@ final class NodeChanges {
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
     nodes.remove(nodeId);
     String controllerId = state.controllerNodeId().equals(nodeId) ? "" : state.controllerNodeId();
-    return state
-        .withPartitions(partitions)
-        .withNodes(nodes)
-        .withController(controllerId)
-        .addFormerAddress(state.getNode(nodeId).address());
+    return state.withPartitions(partitions).withNodes(nodes).withController(controllerId);
   }
 }

@@ -18,8 +18,7 @@ public final class NodeTransitions {
             state
                 .getNode(start.nodeId())
                 .withIncarnation(state.version() + 1, start.address())
-                .withRelease(start.release()))
-        .addFormerAddress(state.getNode(start.nodeId()).address());
+                .withRelease(start.release()));
   }
 
   static ClusterState vacateVoters(ClusterState state, String nodeId, boolean isLost) {

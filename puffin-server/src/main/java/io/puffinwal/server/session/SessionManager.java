@@ -293,21 +293,21 @@ public final class SessionManager {
         dispatcher.dispatch(this, requestId, message);
       } else if (!(message instanceof Hello hello)) {
         refuse(Failure.Code.INVALID_REQUEST, "Expected HELLO, received " + message.getType());
-      } else if (hello.minVersion() > featureLevel || hello.maxVersion() < featureLevel) {
-        refuse(
-            Failure.Code.UNSUPPORTED_VERSION,
-            "No common protocol version: clientVersions=%d-%d nodeVersion=%d. Upgrade the older side."
-                .formatted(hello.minVersion(), hello.maxVersion(), featureLevel));
-      } else if (!rights.isAllowed(MessageType.Right.CONNECT, null)) {
-        refuse(
-            Failure.Code.PERMISSION_DENIED,
-            "Permission denied: principal=%s has no rights. Add it to the nodes' access rules."
-                .formatted(connection.getPrincipal()));
       } else if (!hello.matchesIdentity(clusterId, nodeId)) {
         refuse(
             Failure.Code.WRONG_IDENTITY,
             "Wrong node: expected clusterId=%s nodeId=%s, reached clusterId=%s nodeId=%s"
                 .formatted(hello.clusterId(), hello.nodeId(), clusterId, nodeId));
+      } else if (hello.minVersion() > featureLevel || hello.maxVersion() < featureLevel) {
+        refuseHello(
+            Failure.Code.UNSUPPORTED_VERSION,
+            "No common protocol version: clientVersions=%d-%d nodeVersion=%d. Upgrade the older side."
+                .formatted(hello.minVersion(), hello.maxVersion(), featureLevel));
+      } else if (!rights.isAllowed(MessageType.Right.CONNECT, null)) {
+        refuseHello(
+            Failure.Code.PERMISSION_DENIED,
+            "Permission denied: principal=%s has no rights. Add it to the nodes' access rules."
+                .formatted(connection.getPrincipal()));
       } else {
         isAccepted = true;
         release = new Release(release.version(), hello.maxVersion());
@@ -329,10 +329,18 @@ public final class SessionManager {
       release = new Release(version, release.maxFeatureLevel());
     }
 
+    /** The client treats this as permanent, so the hello must name this node or none. */
+    private void refuseHello(Failure.Code code, String description) {
+      refuse(Failure.ofHelloRefusal(code, description));
+    }
+
     private void refuse(Failure.Code code, String description) {
+      refuse(new Failure(code, description));
+    }
+
+    private void refuse(Failure failure) {
       isClosed = true;
-      dispatcher.countFailure(code);
-      Failure failure = new Failure(code, description);
+      dispatcher.countFailure(failure.code());
       audit.recordResponse(0, failure);
       connection.send(0, failure);
       connection.close();

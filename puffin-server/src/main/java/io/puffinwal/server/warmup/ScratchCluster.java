@@ -58,28 +58,33 @@ public final class ScratchCluster {
   private final NettyRuntime runtime;
   private final Options options;
   private final MemoryMetadataStore metadataStore;
-  private final UUID clusterId = UUID.randomUUID();
+  private final UUID clusterId;
   private final List<StorageNode> nodes = new ArrayList<>();
   private final List<NodeRegistration> registrations = new ArrayList<>();
 
-  private ScratchCluster(NettyRuntime runtime, Options options) {
+  private ScratchCluster(NettyRuntime runtime, UUID clusterId, Options options) {
+    this.clusterId = clusterId;
     this.options = options;
     this.runtime = runtime;
     metadataStore = new MemoryMetadataStore(runtime);
   }
 
-  /** Like {@link #start(NettyRuntime, Options)}, with the network and metrics of a real node. */
-  public static CompletableFuture<String> start(NettyRuntime runtime) throws IOException {
+  /**
+   * Like {@link #start(NettyRuntime, UUID, Options)}, with the network and metrics of a real node.
+   */
+  public static CompletableFuture<String> start(NettyRuntime runtime, UUID clusterId)
+      throws IOException {
     Acceptor acceptor = (_, node, connection) -> node.acceptConnection(connection);
     return start(
         runtime,
+        clusterId,
         new Options("warm-up-", WARM_UP_CAPACITY_BYTES, runtime, acceptor, RequestMetrics::new));
   }
 
   /** Returns a future with the endpoint of zone a, completed when all nodes are ready. */
-  public static CompletableFuture<String> start(NettyRuntime runtime, Options options)
-      throws IOException {
-    ScratchCluster cluster = new ScratchCluster(runtime, options);
+  public static CompletableFuture<String> start(
+      NettyRuntime runtime, UUID clusterId, Options options) throws IOException {
+    ScratchCluster cluster = new ScratchCluster(runtime, clusterId, options);
     for (String zone : List.of("a", "b", "c")) {
       cluster.addNode(options.nodeIdPrefix() + zone, zone);
     }

@@ -47,6 +47,13 @@ final class FeatureLevelChangeTest {
   }
 
   @Test
+  void discardsFormerAddressesWithTheRaise() {
+    ClusterState previous = state.withFormerAddresses(List.of("former:1"));
+
+    assertThat(FeatureLevelChange.raiseLevel(previous, 8, checks).formerAddresses()).isEmpty();
+  }
+
+  @Test
   void namesEveryNodeAndClientThatWouldBreak() {
     state = state.withNode(state.getNode("a").withRelease(OLD));
     checks.remove("b");

@@ -1,14 +1,11 @@
 package io.puffinwal.simulation.cluster;
 
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.simulation.oracle.Oracle;
 import io.puffinwal.simulation.oracle.RarePath;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the cluster states that the metadata store accepts to the oracle, across restores. */
@@ -20,13 +17,6 @@ final class MetadataHistory {
 
   private final List<ClusterState> rebuiltStates = new ArrayList<>();
 
-  /** For each address in {@link #listRetiredAddresses}, the first state without it. */
-  private final Map<String, StoredClusterState> retiringStateByAddress = new TreeMap<>();
-
-  /** The addresses that nodes have left between a restore and its rebuild. */
-  private final List<String> addressesRetiredInRollback = new ArrayList<>();
-
-  private boolean isInRollback;
   private byte[] firstValue = new byte[0];
 
   MetadataHistory(Oracle oracle) {
@@ -47,40 +37,11 @@ final class MetadataHistory {
         !heads.isEmpty() && !written.lineage().gaps().equals(heads.getLast().lineage().gaps());
     if (isRebuilt) {
       rebuiltStates.add(written.state());
-      addressesRetiredInRollback.forEach(retiringStateByAddress::remove);
-      addressesRetiredInRollback.clear();
-      isInRollback = false;
     } else if (!heads.isEmpty()) {
-      recordRetiredAddresses(heads.removeLast().state(), written);
+      heads.removeLast();
     }
     heads.add(written);
     oracle.checkClusterState(written.state());
-  }
-
-  private void recordRetiredAddresses(ClusterState previous, StoredClusterState written) {
-    if (written.state().version() != previous.version() + 1) {
-      return;
-    }
-    for (NodeInfo node : previous.nodes().values()) {
-      NodeInfo successor = written.state().nodes().get(node.id());
-      if (successor == null || !successor.address().equals(node.address())) {
-        retiringStateByAddress.put(node.address(), written);
-        if (isInRollback) {
-          addressesRetiredInRollback.add(node.address());
-        }
-      }
-    }
-  }
-
-  /**
-   * Returns the addresses that nodes have left, except in a write that a rollback has undone or a
-   * rebuild has merged. Independent of the state's own former addresses.
-   */
-  List<String> listRetiredAddresses() {
-    return retiringStateByAddress.entrySet().stream()
-        .filter(entry -> heads.getLast().includesState(entry.getValue()))
-        .map(Map.Entry::getKey)
-        .toList();
   }
 
   /** Returns the state that {@code cluster init} has written. */
@@ -89,7 +50,6 @@ final class MetadataHistory {
   }
 
   void observeRestore(StoredClusterState restored) {
-    isInRollback = true;
     heads.add(restored);
     oracle.restoreClusterState(restored.state());
   }

@@ -159,6 +159,10 @@ public final class Operator {
   public AdminClient createAdminClient() {
     List<String> endpoints =
         cluster.getState().nodes().values().stream().map(NodeInfo::address).toList();
-    return new AdminClient(process, cluster.getNetwork().createEndpoint(process), endpoints);
+    return new AdminClient(
+        process,
+        cluster.getNetwork().createEndpoint(process),
+        endpoints,
+        SimulatedCluster.CLUSTER_ID);
   }
 }

@@ -191,6 +191,7 @@ public final class SimulatedCluster {
     endpointsByHost.put(process.getHost(), endpoints);
     PuffinClientBuilder builder =
         PuffinClient.createBuilder(String.join(",", endpoints))
+            .setClusterId(CLUSTER_ID)
             .setZone(getZoneName(host.zoneIndex()));
     configuration.accept(builder);
     clients.add(
@@ -201,9 +202,7 @@ public final class SimulatedCluster {
 
   /**
    * Points an endpoint of {@code client} at a running node, but only if every node has left both
-   * its endpoints and the addresses in {@code knownState}. No client could find the cluster then. A
-   * client without a state also needs one live endpoint per zone, or more live endpoints than
-   * retired ones that the cluster has not recorded, as in a rollback.
+   * its endpoints and the addresses in {@code knownState}. No client could find the cluster then.
    */
   public void restoreEndpoint(SimulatedClient client, @Nullable ClusterState knownState) {
     List<String> endpoints =
@@ -217,23 +216,8 @@ public final class SimulatedCluster {
             .filter(node -> node.isUp() && !node.isRetired())
             .map(SimulatedNode::getAddress)
             .toList();
-    List<String> repairedEndpoints = new ArrayList<>();
     if (Collections.disjoint(knownAddresses, liveAddresses)) {
-      repairedEndpoints.add(endpoints.getFirst());
-    }
-    if (knownState == null
-        && endpoints.stream().filter(liveAddresses::contains).count() < settings.zoneCount()) {
-      List<String> unknownEndpoints = new ArrayList<>(endpoints);
-      unknownEndpoints.removeAll(repairedEndpoints);
-      unknownEndpoints.removeAll(liveAddresses);
-      int confirmedCount = endpoints.size() - unknownEndpoints.size();
-      unknownEndpoints.removeAll(metadataHistory.listRetiredAddresses());
-      unknownEndpoints.removeAll(getState().formerAddresses());
-      for (; unknownEndpoints.size() >= confirmedCount; confirmedCount++) {
-        repairedEndpoints.add(unknownEndpoints.removeFirst());
-      }
-    }
-    for (String endpoint : repairedEndpoints) {
+      String endpoint = endpoints.getFirst();
       scheduler.writeTrace("endpoint", endpoint, "now leads to", liveAddresses.getFirst());
       network.addAlias(client.getProcess().getHost(), endpoint, liveAddresses.getFirst());
     }

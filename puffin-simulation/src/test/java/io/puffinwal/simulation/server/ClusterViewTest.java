@@ -51,6 +51,7 @@ class ClusterViewTest extends MetadataFixture {
             List.of(address),
             CLUSTER_ID,
             "",
+            /* isZoneMissing= */ false,
             Duration.ofMinutes(1),
             Duration.ofDays(1),
             512,

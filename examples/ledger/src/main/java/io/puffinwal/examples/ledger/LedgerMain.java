@@ -58,6 +58,7 @@ public final class LedgerMain {
   public static void main(String[] arguments) throws IOException {
     if (arguments.length != 1 && arguments.length != 4) {
       System.err.println("usage: LedgerMain ENDPOINTS [CERTIFICATE_FILE KEY_FILE CA_FILE]");
+      System.err.println("environment variables: PUFFIN_CLUSTER_ID, PUFFIN_ZONE");
       System.err.println("requests on stdin: " + REQUEST_SYNTAX);
       System.exit(2);
     }

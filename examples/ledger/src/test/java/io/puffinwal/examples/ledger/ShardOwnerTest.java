@@ -30,9 +30,7 @@ class ShardOwnerTest {
 
   private final TestCluster cluster = TestCluster.start();
   private final PuffinClient client =
-      PuffinClient.createBuilder(cluster.getEndpoints())
-          .setOperationTimeout(Duration.ofMinutes(1))
-          .build();
+      cluster.createClientBuilder().setOperationTimeout(Duration.ofMinutes(1)).build();
   private final ShardOwner owner = ShardOwner.takeOverShard(client, SHARD);
 
   @AfterEach

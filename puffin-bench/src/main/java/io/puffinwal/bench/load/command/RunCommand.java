@@ -31,7 +31,7 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--zone",
       paramLabel = "ZONE",
-      description = "Zone of this machine, whose replicas readers prefer.")
+      description = "Zone of this machine, whose replicas readers prefer. Default: $$PUFFIN_ZONE.")
   private @Nullable String zone;
 
   @Option(

@@ -6,11 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
-/** The validated values of a client builder, which documents them. An empty zone means none. */
+/**
+ * The validated values of a client builder, which documents them. An empty zone means none, and
+ * {@code isZoneMissing} that the application has not chosen that.
+ */
 public record ClientSettings(
     List<String> endpoints,
     UUID clusterId,
     String zone,
+    boolean isZoneMissing,
     Duration operationTimeout,
     Duration outcomeRetention,
     int maxEntryItemCount,

@@ -282,13 +282,10 @@ public final class ClusterView implements ChannelListener {
   }
 
   /**
-   * Returns true if retrying cannot fix {@code failure}. Reaching another node than the intended
-   * one is temporary, because nodes may exchange addresses.
+   * Returns true if retrying cannot fix {@code failure}, which a channel to a node has reported.
    */
   public static boolean isPermanent(Failure failure) {
-    return failure.code() != Failure.Code.UNAVAILABLE
-        && failure.code() != Failure.Code.WRONG_IDENTITY
-        && failure.code() != Failure.Code.UNVERIFIED_PEER;
+    return failure.code() != Failure.Code.UNAVAILABLE;
   }
 
   /** Fails all operations with {@code cause} and closes all channels. */
@@ -377,7 +374,7 @@ public final class ClusterView implements ChannelListener {
     tick++;
     ClusterState sharedState = endpointProbe == null ? null : newestState.get();
     if (sharedState != null && (state == null || sharedState.version() > state.version())) {
-      // The probe may know only addresses that every node has left, or too few to confirm an id.
+      // The probe may know only addresses that every node has left.
       stopEndpointProbe();
       applyState(sharedState);
     }
@@ -492,7 +489,14 @@ public final class ClusterView implements ChannelListener {
                 startEndpointProbe();
               }
             },
-            refusal -> operations.failAll(new RequestRefusedException(refusal.description())));
+            this::handleEndpointRefusal);
+  }
+
+  /** Once the client has reached its cluster, another one at every address is an outage. */
+  private void handleEndpointRefusal(Failure refusal) {
+    if (newestState.get() == null || !refusal.isFromUnidentifiedPeer()) {
+      operations.failAll(new RequestRefusedException(refusal.description()));
+    }
   }
 
   private void stopEndpointProbe() {

@@ -37,12 +37,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Implements {@link PuffinClient} on one or more event loops that the caller owns. {@link
@@ -50,6 +53,8 @@ import org.jspecify.annotations.Nullable;
  * never delay an append. It starts no threads and never blocks. Thread-safe.
  */
 public class ClientCore implements PuffinClient {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientCore.class);
+
   /** Leaves room for the epochs of later opens. */
   private static final long MAX_REQUESTED_EPOCH = 1L << 62;
 
@@ -63,6 +68,7 @@ public class ClientCore implements PuffinClient {
   private final ShardPool readerPool;
   private final SharedReadState sharedReads;
   private final int writerLoopCount;
+  private final AtomicBoolean hasWarnedOfMissingZone = new AtomicBoolean();
 
   /** All shards use one cluster: the configured one, or else the first that any shard reaches. */
   private final AtomicReference<UUID> clusterId;
@@ -168,6 +174,7 @@ public class ClientCore implements PuffinClient {
   @Override
   public CompletableFuture<LogConsumer> openConsumer(String name, String logPrefix) {
     ConsumerName consumer = ConsumerName.of(name, logPrefix);
+    warnOnceIfZoneIsMissing();
     return submitConsumerCall((consumers, future) -> consumers.openConsumer(consumer, future));
   }
 
@@ -278,7 +285,15 @@ public class ClientCore implements PuffinClient {
                     future));
   }
 
+  private void warnOnceIfZoneIsMissing() {
+    if (settings.isZoneMissing() && hasWarnedOfMissingZone.compareAndSet(false, true)) {
+      LOG.warn(
+          "The client has no zone, so most of its reads cross zones. Set PUFFIN_ZONE, or call setZone, with the zone of this process.");
+    }
+  }
+
   private ReaderHandle createReader(LogName name) {
+    warnOnceIfZoneIsMissing();
     ClientShard shard = getReaderPool().selectReaderShard(name);
     return new ReaderHandle(shard.dispatcher(), shard.reads(), name);
   }
