@@ -11,6 +11,8 @@ import io.puffinwal.client.PuffinClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -185,6 +187,48 @@ class LogCommandsIT {
     } finally {
       follower.destroy();
     }
+  }
+
+  @Test
+  void refusesATimeThatATruncatedRecordMayMatch() throws Exception {
+    appendLines("dated", "truncated\nretained\n");
+    runner.runSuccessfully("log truncate dated --below 1 --yes");
+    long timestampMillis =
+        runner
+            .runSuccessfully("log read dated -o json")
+            .parseJson()
+            .get("timestampMillis")
+            .asLong();
+
+    for (String flags : List.of("", " --follow --to 2", " --to 1")) {
+      var result = runner.runCommand("log read dated --since 2020-01-01T00:00:00Z" + flags);
+      assertThat(result.assertExitCode(1).stderr()).contains("truncated", "--from 1");
+      assertThat(result.stdout()).isEmpty();
+    }
+    appendLines("dated", "later\n");
+    assertThat(readLines("dated --since " + Instant.ofEpochMilli(timestampMillis + 1)))
+        .isEqualTo("later\n");
+  }
+
+  @Test
+  void refusesARecordWithALineFeedUnlessAnEncodingIsChosen() throws Exception {
+    appendLines("line-feed --encoding hex", "61\n620a63\n");
+
+    var result = runner.runCommand("log read line-feed").assertExitCode(1);
+
+    assertThat(result.stdout()).isEqualTo("a\n");
+    assertThat(result.stderr()).contains("sequence=1", "--encoding");
+    assertThat(readLines("line-feed --encoding hex")).isEqualTo("61\n620a63\n");
+    assertThat(readLines("line-feed --encoding text")).isEqualTo("a\nb\nc\n");
+  }
+
+  @Test
+  void doesNotAdviseToFormatARunningNode() throws Exception {
+    String address = runner.startCluster("").get("endpoints").asText().split(",", -1)[0];
+
+    assertThat(runner.runSuccessfully("node add a1=a/" + address).stdout())
+        .contains("already registered")
+        .doesNotContain("format");
   }
 
   private static String appendLines(String arguments, String lines) throws Exception {

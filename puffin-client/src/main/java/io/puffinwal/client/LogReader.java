@@ -34,9 +34,26 @@ public interface LogReader {
    * Returns the sequence at which a read from {@code time} starts: that of the first readable
    * record whose {@link LogRecord#timestampMillis} is not earlier, or the end that the log had when
    * the call started. It is a binary search, which reads one record per step.
+   *
+   * <p>Truncated records from {@code time} on are skipped. {@link #findExactSequence} fails
+   * instead.
    */
   default CompletableFuture<Long> findSequence(Instant time) {
     return getRange().thenCompose(range -> searchRange(time.truncatedTo(ChronoUnit.MILLIS), range));
+  }
+
+  /**
+   * Like {@link #findSequence}, for a read that must miss no record from {@code time} on. Fails
+   * with {@link TruncatedException} if the record before the result is truncated, because its
+   * timestamp is then unknown.
+   */
+  default CompletableFuture<Long> findExactSequence(Instant time) {
+    return findSequence(time)
+        .thenCompose(
+            sequence ->
+                sequence == 0
+                    ? CompletableFuture.completedFuture(sequence)
+                    : readRecords(sequence - 1, sequence, 1).thenApply(records -> sequence));
   }
 
   private CompletableFuture<Long> searchRange(Instant time, LogRange range) {

@@ -40,7 +40,7 @@ final class AppendCommand extends SingleLogCommand {
   @Override
   void runWithClient(PuffinClient client) throws IOException, InterruptedException {
     try (LogWriter writer = epochOptions.openWriter(client, name)) {
-      new LineAppender(writer, encodingOptions.encoding, clientOptions.getTimeout())
+      new LineAppender(writer, encodingOptions.getEncoding(), clientOptions.getTimeout())
           .appendLines(System.in, StandardOutput.openStream());
     }
   }

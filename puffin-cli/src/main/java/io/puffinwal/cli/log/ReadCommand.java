@@ -51,7 +51,7 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
       names = "--since",
       paramLabel = "TIME",
       description =
-          "Start at the first record at or after this time, such as 2027-01-08T08:30:00Z.")
+          "Start at the first record at or after this time, such as 2027-01-08T08:30:00Z. Fails if that record may be truncated.")
   private @Nullable Instant startTime;
 
   @Option(
@@ -105,6 +105,11 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
         if (requestedStartSequence != null || hasPrintedRecord) {
           throw e;
         }
+        if (startTime != null) {
+          throw new CommandException(
+              "records since %s may have been truncated: log=%s startSequence=%d. Read the retained ones with --from %3$d."
+                  .formatted(startTime, name, e.getStartSequence()));
+        }
         nextSequence = e.getStartSequence();
       } catch (LogNotFoundException e) {
         if (!follow || hasPrintedRecord) {
@@ -122,7 +127,7 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
   private long findSequence(LogReader reader, Instant time) throws InterruptedException {
     while (true) {
       try {
-        return reader.findSequence(time).join();
+        return reader.findExactSequence(time).join();
       } catch (CompletionException e) {
         if (!follow || !(e.getCause() instanceof UnavailableException)) {
           throw e.getCause() instanceof PuffinException cause ? cause : e;
@@ -184,8 +189,13 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
       stdout.write(prefix.getBytes(US_ASCII));
       stdout.write(RecordEncoding.BASE64.encodeRecord(record.payload()));
       stdout.write("\"}".getBytes(US_ASCII));
+    } else if (encodingOptions.isAmbiguous(record.payload())) {
+      stdout.flush();
+      throw new CommandException(
+          "the record contains a line feed, so it would print as several: log=%s sequence=%d. Pass --encoding base64 or hex, or --encoding text to print it as it is."
+              .formatted(name, record.sequence()));
     } else {
-      stdout.write(encodingOptions.encoding.encodeRecord(record.payload()));
+      stdout.write(encodingOptions.getEncoding().encodeRecord(record.payload()));
     }
     stdout.write('\n');
   }

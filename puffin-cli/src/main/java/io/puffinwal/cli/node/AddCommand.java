@@ -24,10 +24,14 @@ final class AddCommand extends AdminCommand {
   @Override
   protected void runWithAdmin(ClusterAdmin admin) {
     admin.addNode(node);
+    boolean hasStarted = admin.getClusterState().getNode(node.id()).incarnation() > 0;
     clientOptions.printResult(
         node,
         () ->
-            "Registered node %s in zone %s.%nNext, on that node: puffin node format, then puffin node start."
-                .formatted(node.id(), node.zone()));
+            hasStarted
+                ? "Node %s is already registered in zone %s, and has been started. Nothing was changed."
+                    .formatted(node.id(), node.zone())
+                : "Registered node %s in zone %s.%nNext, on that node: puffin node format, then puffin node start."
+                    .formatted(node.id(), node.zone()));
   }
 }

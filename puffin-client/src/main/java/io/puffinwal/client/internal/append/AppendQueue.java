@@ -12,6 +12,7 @@ import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.OutcomeBacklog;
 import io.puffinwal.client.internal.quorum.LeaseGroup;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
@@ -84,6 +85,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   private long tombstoneGeneration;
   private LeaseGroup leaseGroup = LeaseGroup.NONE;
   private boolean isStorageFull;
+  private @Nullable OutcomeBacklog outcomeBacklog;
   private @Nullable PuffinException stopCause;
 
   /** R28: the first sequence that waits for the nodes' time, or NO_HOLD. Guarded by this. */
@@ -264,14 +266,20 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     return commits.getName();
   }
 
+  /** Makes {@link #getMetrics} include the outcomes in {@code backlog}. Thread-safe. */
+  public synchronized void setOutcomeBacklog(OutcomeBacklog backlog) {
+    outcomeBacklog = backlog;
+  }
+
   /** Thread-safe. */
   public synchronized WriterMetrics getMetrics() {
     long pendingCount = countPendingAppends();
+    long callbackWaitNanos = outcomeBacklog == null ? 0 : outcomeBacklog.getWaitNanos();
     return stopCause != null
         ? new WriterMetrics(Duration.ZERO, 0, 0)
         : new WriterMetrics(
-            Duration.ofNanos(commits.getLatencyNanos(pendingCount > 0)),
-            pendingCount,
+            Duration.ofNanos(commits.getLatencyNanos(pendingCount > 0) + callbackWaitNanos),
+            pendingCount + (outcomeBacklog == null ? 0 : outcomeBacklog.getOutcomeCount()),
             getPendingBytes());
   }
 

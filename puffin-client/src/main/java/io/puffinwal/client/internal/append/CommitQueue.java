@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.append;
 
+import static io.puffinwal.client.internal.cluster.OutcomeBacklog.LATENCY_WINDOW_NANOS;
 import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.AppendCallback;
@@ -11,7 +12,6 @@ import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.EventLoop;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -31,8 +31,6 @@ final class CommitQueue {
       AtomicLongFieldUpdater.newUpdater(CommitQueue.class, "committedEnd");
   private static final AtomicLongFieldUpdater<CommitQueue> RELEASED_PAYLOAD_BYTES =
       AtomicLongFieldUpdater.newUpdater(CommitQueue.class, "releasedPayloadBytes");
-
-  private static final long LATENCY_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final Comparator<CommitWaiter> WAITER_ORDER =
       Comparator.comparingLong(CommitWaiter::endSequence).thenComparingLong(CommitWaiter::ordinal);

@@ -15,6 +15,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.handover.HandoverScheduler;
 import io.puffinwal.client.internal.handover.Standby;
+import io.puffinwal.client.internal.writer.WriterHandle;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -170,7 +171,8 @@ public final class QueuedClient implements PuffinClient {
         .wrapFuture(
             open,
             writer ->
-                new QueuedWriter(writer, createQueue(), maxPendingAppendsPerLog, refusalCount),
+                new QueuedWriter(
+                    (WriterHandle) writer, createQueue(), maxPendingAppendsPerLog, refusalCount),
             LogWriter::close);
   }
 

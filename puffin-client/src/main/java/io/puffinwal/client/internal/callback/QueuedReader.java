@@ -27,6 +27,11 @@ record QueuedReader(LogReader reader, CallbackQueue queue) implements LogReader 
   }
 
   @Override
+  public CompletableFuture<Long> findExactSequence(Instant time) {
+    return queue.wrapFuture(reader.findExactSequence(time));
+  }
+
+  @Override
   public CompletableFuture<List<LogRecord>> readRecords(long start, long end, int maxBytes) {
     return queue.wrapFuture(reader.readRecords(start, end, maxBytes));
   }

@@ -10,13 +10,14 @@ import io.puffinwal.client.RecordIterator;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.cluster.AppendFuture;
+import io.puffinwal.client.internal.cluster.OutcomeBacklog;
+import io.puffinwal.client.internal.writer.WriterHandle;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +33,15 @@ final class QueuedWriter implements LogWriter {
   private final LongAdder refusalCount;
 
   /** The outcomes in the queue. A wait for capacity completes after them, so it needs no check. */
-  private final AtomicInteger outcomeCount = new AtomicInteger();
+  private final OutcomeBacklog backlog;
 
-  QueuedWriter(LogWriter writer, CallbackQueue queue, int maxOutcomeCount, LongAdder refusalCount) {
+  QueuedWriter(
+      WriterHandle writer, CallbackQueue queue, int maxOutcomeCount, LongAdder refusalCount) {
     this.refusalCount = refusalCount;
     this.writer = writer;
     this.queue = queue;
     this.maxOutcomeCount = maxOutcomeCount;
+    backlog = writer.createOutcomeBacklog();
   }
 
   @Override
@@ -69,7 +72,7 @@ final class QueuedWriter implements LogWriter {
   }
 
   private void checkOutcomeCount() {
-    if (outcomeCount.get() >= maxOutcomeCount) {
+    if (backlog.getOutcomeCount() >= maxOutcomeCount) {
       refusalCount.increment();
       throw new QueueFullException(getName(), "maxPendingAppendsPerLog", maxOutcomeCount);
     }
@@ -178,6 +181,7 @@ final class QueuedWriter implements LogWriter {
   private final class QueuedOutcome implements AppendCallback, Runnable {
     private final AppendCallback callback;
     private long sequence;
+    private long addNanos;
     private @Nullable PuffinException failure;
 
     QueuedOutcome(AppendCallback callback) {
@@ -188,13 +192,13 @@ final class QueuedWriter implements LogWriter {
     public void handleOutcome(long sequence, @Nullable PuffinException failure) {
       this.sequence = sequence;
       this.failure = failure;
-      outcomeCount.incrementAndGet();
+      addNanos = backlog.addOutcome();
       queue.addCallback(this);
     }
 
     @Override
     public void run() {
-      outcomeCount.decrementAndGet();
+      backlog.removeOutcome(addNanos);
       callback.handleOutcome(sequence, failure);
     }
   }

@@ -15,6 +15,7 @@ import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.append.AppendQueue;
 import io.puffinwal.client.internal.cluster.AppendFuture;
 import io.puffinwal.client.internal.cluster.ClientFuture;
+import io.puffinwal.client.internal.cluster.OutcomeBacklog;
 import io.puffinwal.client.internal.reader.LogView;
 import io.puffinwal.client.internal.reader.ReplayIterator;
 import io.puffinwal.protocol.LogName;
@@ -169,6 +170,13 @@ public final class WriterHandle implements LogWriter {
     return submitWait(
         future -> queue.waitForCapacity(payloadBytes, future),
         (future, cause) -> future.complete(null));
+  }
+
+  /** Returns a backlog that this writer's metrics include from now on. */
+  public OutcomeBacklog createOutcomeBacklog() {
+    OutcomeBacklog backlog = new OutcomeBacklog(context.cluster().getLoop()::getNanoTime);
+    queue.setOutcomeBacklog(backlog);
+    return backlog;
   }
 
   @Override

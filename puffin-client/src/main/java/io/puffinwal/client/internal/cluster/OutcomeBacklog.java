@@ -1,0 +1,63 @@
+package io.puffinwal.client.internal.cluster;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+
+/**
+ * Counts and times the outcomes of one writer's appends that wait for the callback executor.
+ * Thread-safe, if outcomes are removed one at a time.
+ */
+public final class OutcomeBacklog {
+  /** How long {@code WriterMetrics.latency} reports a finished wait. */
+  public static final long LATENCY_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final LongSupplier nanoClock;
+  private final AtomicInteger outcomeCount = new AtomicInteger();
+
+  /** The oldest outcome has waited at least since then. Written before {@link #outcomeCount}. */
+  private volatile long waitStartNanos;
+
+  private volatile long maxWaitNanos;
+  private volatile long maxWaitEndNanos;
+
+  public OutcomeBacklog(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  /** Returns the argument for {@link #removeOutcome}. */
+  public long addOutcome() {
+    long nowNanos = nanoClock.getAsLong();
+    if (outcomeCount.get() == 0) {
+      waitStartNanos = nowNanos;
+    }
+    outcomeCount.incrementAndGet();
+    return nowNanos;
+  }
+
+  /** Records that the callback of the outcome that was added at {@code addNanos} starts. */
+  public void removeOutcome(long addNanos) {
+    long nowNanos = nanoClock.getAsLong();
+    if (nowNanos - addNanos >= getRecentMaxWaitNanos(nowNanos)) {
+      maxWaitNanos = nowNanos - addNanos;
+      maxWaitEndNanos = nowNanos;
+    }
+    waitStartNanos = nowNanos;
+    outcomeCount.decrementAndGet();
+  }
+
+  public int getOutcomeCount() {
+    return outcomeCount.get();
+  }
+
+  /** Returns the longest wait that has ended within the window, or the current one if longer. */
+  public long getWaitNanos() {
+    long nowNanos = nanoClock.getAsLong();
+    return Math.max(
+        outcomeCount.get() > 0 ? nowNanos - waitStartNanos : 0, getRecentMaxWaitNanos(nowNanos));
+  }
+
+  private long getRecentMaxWaitNanos(long nowNanos) {
+    return nowNanos - maxWaitEndNanos < LATENCY_WINDOW_NANOS ? maxWaitNanos : 0;
+  }
+}
