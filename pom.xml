@@ -17,6 +17,7 @@
     <module>puffin-micrometer</module>
     <module>puffin-storage</module>
     <module>puffin-server</module>
+    <module>puffin-migration</module>
     <module>puffin-testkit</module>
     <module>puffin-restore</module>
     <module>puffin-simulation</module>
@@ -93,6 +94,11 @@
       <dependency>
         <groupId>io.puffinwal</groupId>
         <artifactId>puffin-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.puffinwal</groupId>
+        <artifactId>puffin-migration</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-migration</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
       <artifactId>puffin-bench</artifactId>
     </dependency>
     <dependency>

@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-migration</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
       <artifactId>puffin-client</artifactId>
     </dependency>
     <dependency>

@@ -45,6 +45,8 @@ class ModuleRulesTest {
         .definedBy("io.puffinwal.storage..")
         .layer("server")
         .definedBy("io.puffinwal.server..")
+        .layer("migration")
+        .definedBy("io.puffinwal.migration..")
         .layer("micrometer")
         .definedBy("io.puffinwal.micrometer..")
         .layer("testkit")
@@ -67,6 +69,8 @@ class ModuleRulesTest {
         .mayOnlyAccessLayers("protocol", "runtime")
         .whereLayer("server")
         .mayOnlyAccessLayers("protocol", "runtime", "storage")
+        .whereLayer("migration")
+        .mayOnlyAccessLayers("protocol", "runtime", "storage", "server")
         .whereLayer("micrometer")
         .mayOnlyAccessLayers("client")
         .whereLayer("testkit")
@@ -184,6 +188,7 @@ class ModuleRulesTest {
                 "..protocol.cluster",
                 "..protocol.message",
                 "..runtime.rpc",
+                "io.puffinwal.migration",
                 "..server.controller",
                 "..server.join",
                 "..server.node",

@@ -84,6 +84,11 @@ public final class LogName implements Comparable<LogName> {
     return bytes[0] == REGISTER_SEPARATOR;
   }
 
+  /** Returns true for the register that holds a consumer's registration. */
+  public boolean isRegistration() {
+    return isRegister() && bytes.length > 2 && bytes[1] == 'r' && bytes[2] == REGISTER_SEPARATOR;
+  }
+
   /** Returns the length in UTF-8. */
   public int getLength() {
     return bytes.length;

@@ -17,10 +17,13 @@ public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
   /** Segments from this ordinal up to the archives' have timestamps (R28). */
   public static final int FIRST_TIMESTAMPED_ORDINAL = 9 << 27;
 
+  /** The partition of every name for which {@link LogName#isRegistration} holds. */
+  public static final int REGISTRY_PARTITION = 0;
+
   public static QuorumLogId ofMetadataLog(LogName name, int partitionCount) {
     int partition =
-        Format2Register.isRegistration(name)
-            ? Format2Register.REGISTRY_PARTITION
+        name.isRegistration()
+            ? REGISTRY_PARTITION
             : Math.floorMod(name.getStableHash(), partitionCount);
     return new QuorumLogId(name, partition, 0, 0);
   }

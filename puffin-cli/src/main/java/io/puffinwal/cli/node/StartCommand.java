@@ -2,6 +2,7 @@ package io.puffinwal.cli.node;
 
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
+import io.puffinwal.migration.ReleaseMigration;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.process.NodeSupervisor;
 import java.io.IOException;
@@ -23,7 +24,8 @@ final class StartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Optional<Throwable> failure =
-        NodeSupervisor.runUntilShutdown(configOptions::loadConfig, WarmUp::exerciseRequestPaths);
+        NodeSupervisor.runUntilShutdown(
+            configOptions::loadConfig, WarmUp::exerciseRequestPaths, new ReleaseMigration());
     if (failure.isPresent()) {
       throw new CommandException(
           failure.get() instanceof NodeSupersededException

@@ -120,11 +120,6 @@ public final class ClusterStateCodec {
     return Long.hashCode(hash);
   }
 
-  /** Returns true if {@code encodedState} precedes the format that {@link #encode} writes. */
-  public static boolean hasOlderFormat(byte[] encodedState) {
-    return Byte.toUnsignedInt(encodedState[0]) < FORMAT_VERSION;
-  }
-
   public static ClusterState decode(ByteBuf in) {
     int formatVersion = in.readUnsignedByte();
     if (formatVersion < OLDEST_FORMAT_VERSION

@@ -50,6 +50,11 @@ public record ConsumerRegistry(
     return droppedIds.isEmpty() ? 0 : droppedIds.get(droppedIds.size() - 1);
   }
 
+  /** Returns true while a metadata log may lack a cursor that a consumer stored in format 2. */
+  public boolean hasUnmigratedCursors() {
+    return registrations.stream().anyMatch(consumer -> consumer.format2Id() != 0);
+  }
+
   /** Format 2 and forked histories can have several, with different prefixes. */
   public List<ConsumerRegistration> listByName(String name) {
     return registrations.stream().filter(consumer -> consumer.name().name().equals(name)).toList();

@@ -1,18 +1,14 @@
 package io.puffinwal.server.access;
 
-import io.puffinwal.protocol.ConsumerName;
-import io.puffinwal.protocol.Format2Register;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,10 +58,7 @@ public final class RuleAccessPolicy implements AccessPolicy {
     return (MessageType.Right right, @Nullable LogName name) ->
         switch (right) {
           case CONNECT -> readPrefixes.length > 0;
-          case READ ->
-              (name != null && name.isRegister())
-                  ? mayReadRegister(readPrefixes, writePrefixes, name)
-                  : matchesPrefix(readPrefixes, name);
+          case READ -> (name == null || !name.isRegister()) && matchesPrefix(readPrefixes, name);
           case CONSUME -> matchesPrefix(consumePrefixes, name);
           case WRITE -> (name == null || !name.isRegister()) && matchesPrefix(writePrefixes, name);
           case WRITE_ANY -> writePrefixes.length > 0;
@@ -112,20 +105,6 @@ public final class RuleAccessPolicy implements AccessPolicy {
         .filter(rule -> rule.right().includesLevel(level))
         .map(rule -> rule.logPrefix().getBytes(StandardCharsets.UTF_8))
         .toArray(byte[][]::new);
-  }
-
-  /** The cursors of format 2 also matter to the owner of any log that their consumer follows. */
-  private static boolean mayReadRegister(
-      byte[][] readPrefixes, byte[][] writePrefixes, LogName register) {
-    ConsumerName consumer = Format2Register.parseName(register);
-    return consumer != null
-        && (decodePrefixes(readPrefixes).anyMatch(consumer.logPrefix()::startsWith)
-            || decodePrefixes(writePrefixes)
-                .anyMatch(prefix -> prefix.startsWith(consumer.logPrefix())));
-  }
-
-  private static Stream<String> decodePrefixes(byte[][] prefixes) {
-    return Arrays.stream(prefixes).map(prefix -> new String(prefix, StandardCharsets.UTF_8));
   }
 
   /** A null {@code name} stands for the whole cluster, which only the empty prefix covers. */

@@ -56,9 +56,8 @@ public final class CursorService {
     collector = new CursorCollector(context);
   }
 
-  /** Handles requests, migrates the cursors of format 2, and removes those of dropped consumers. */
+  /** Handles requests, and removes the cursors of dropped consumers. */
   public void start(Dispatcher dispatcher) {
-    CursorMigration.start(context, this);
     collector.start();
     dispatcher.register(MessageType.STORE_CURSORS, StoreCursors.class, this::handleStoreCursors);
     dispatcher.register(
@@ -134,8 +133,8 @@ public final class CursorService {
     }
   }
 
-  /** Executes a request of this node's {@link CursorMigration}. */
-  void storeMigratedCursors(StoreCursors request, Consumer<Message> onResponse) {
+  /** Executes a request of this node's migration of consumers. */
+  public void storeMigratedCursors(StoreCursors request, Consumer<Message> onResponse) {
     new CursorWrite(request, /* isMigration= */ true, new RequestScope(), onResponse)
         .scheduleWrite();
   }

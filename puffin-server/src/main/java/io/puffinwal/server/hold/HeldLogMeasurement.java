@@ -55,7 +55,7 @@ final class HeldLogMeasurement {
     this.onDone = onDone;
     name = segments.getFirst().replica.getId().name();
     remainingSegments = segments.iterator();
-    // The metadata log lacks the cursors of format 2 until CursorMigration has copied them.
+    // The metadata log lacks the cursors of format 2 until they are migrated.
     consumers =
         context.cluster().getState().consumers().listByLog(name).stream()
             .filter(consumer -> consumer.format2Id() == 0)

@@ -1,7 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.ClusterStateCodec;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.MetadataStore;
@@ -110,11 +110,11 @@ public final class ClusterBootstrap implements AutoCloseable {
       if (stored.equals(Optional.of(successor))) {
         return successor.state();
       }
-      if (stored.isPresent() && ClusterStateCodec.hasOlderFormat(value.value())) {
-        // Only a starting node migrates the state, after its MigrationCheck.
+      if (stored.isPresent() && stored.get().state().featureLevel() < Release.MIN_FEATURE_LEVEL) {
+        // Only a starting node migrates the state, because it verifies that no older node runs.
         throw new ClusterOperationException(
-            "ZooKeeper at %s holds a cluster of version 0.1 or 0.2; nothing was changed. Stop its nodes and start them with this version before you add a node."
-                .formatted(connectString));
+            "ZooKeeper at %s holds a cluster below feature level %d; nothing was changed. Stop its nodes and start them with this version before you add a node."
+                .formatted(connectString, Release.MIN_FEATURE_LEVEL));
       }
       CompletableFuture<MetadataStore.WriteResult> result = new CompletableFuture<>();
       successor.write(

@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks one node for its {@link NodeMetadata}, whether it serves or is still starting. */
-final class NodeMetadataQuery {
+public final class NodeMetadataQuery {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final long REQUEST_ID = 2;
 
@@ -33,7 +33,7 @@ final class NodeMetadataQuery {
   }
 
   /** Returns a future with the response or a {@link Failure}, completed on {@code loop}. */
-  static CompletableFuture<Message> queryNode(
+  public static CompletableFuture<Message> queryNode(
       EventLoop loop, Network network, String address, Message request) {
     CompletableFuture<Message> response = new CompletableFuture<>();
     Connection connection =

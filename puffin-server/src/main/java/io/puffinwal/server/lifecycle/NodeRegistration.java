@@ -97,7 +97,7 @@ public record NodeRegistration(String id, String zone, String address) {
   }
 
   /** Returns the room for further nodes and consumers, if every node and partition is largest. */
-  static int computeFreeBytes(ClusterState state) {
+  public static int computeFreeBytes(ClusterState state) {
     return NODES_AND_PARTITIONS_BYTES
         + CONSUMER_BYTES
         - computePartitionBytes(state.zones().size(), state.partitions().size())

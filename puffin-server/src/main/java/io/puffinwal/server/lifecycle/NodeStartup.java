@@ -1,11 +1,8 @@
 package io.puffinwal.server.lifecycle;
 
-import io.puffinwal.protocol.Format2Register;
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.ClusterStateCodec;
-import io.puffinwal.protocol.cluster.ConsumerRegistry;
-import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.GetNodeMetadata;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.NodeMetadata;
@@ -29,7 +26,6 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +73,7 @@ public final class NodeStartup {
   private final HistoryKeeper keeper;
   private final RebuildPromise promise;
   private final StartHistory startHistory;
+  private final StateMigration migration;
   private @Nullable MetadataRefusal refusal;
   private @Nullable StartForwarder forwarder;
   private @Nullable MarkRecorder markRecorder;
@@ -84,7 +81,6 @@ public final class NodeStartup {
   private EventLoop.@Nullable Timer markTimer;
   private boolean hasRebuildPromise;
   private boolean hasLoggedOutage;
-  private boolean hasLoggedMigrationWait;
   private boolean isStopped;
 
   /**
@@ -105,6 +101,7 @@ public final class NodeStartup {
       MetadataStore metadataStore,
       KeptCopies keptCopies,
       StartHistory startHistory,
+      StateMigration migration,
       String advertisedAddress,
       @Nullable String expectedZone,
       Consumer<Throwable> onFatalError,
@@ -115,6 +112,7 @@ public final class NodeStartup {
     this.whenDurable = whenDurable;
     this.metadataStore = metadataStore;
     this.startHistory = startHistory;
+    this.migration = migration;
     this.advertisedAddress = advertisedAddress;
     this.expectedZone = expectedZone;
     this.onFatalError = onFatalError;
@@ -311,56 +309,19 @@ public final class NodeStartup {
       keeper.createCopy(this::readMetadata);
       return;
     }
-    if (!ClusterStateCodec.hasOlderFormat(stateValue.value())) {
+    if (stored.state().featureLevel() < Release.MIN_FEATURE_LEVEL) {
+      migration.migrateState(
+          new StateMigration.Attempt(
+              loop,
+              network,
+              store,
+              metadataStore,
+              stateValue,
+              () -> backoff.scheduleRetry(loop, this::readMetadata),
+              this::fail));
+    } else {
       raiseIncarnation(markValue, stateValue, stored);
-      return;
     }
-    MigrationCheck.findOlderNodes(
-        loop,
-        network,
-        stored.state(),
-        olderNodeIds -> {
-          if (!olderNodeIds.isEmpty()) {
-            fail(
-                new ClusterOperationException(
-                    "Node %s cannot migrate the cluster state while nodes of version 0.1 or 0.2 are running: nodeIds=%s. No data was modified. Stop all nodes, then start them with this version."
-                        .formatted(nodeId, olderNodeIds)));
-          } else if (!isStopped && verifyMigration(stored.state())) {
-            raiseIncarnation(markValue, stateValue, stored);
-          }
-        });
-  }
-
-  /**
-   * Returns true if this node may migrate {@code state}, which cannot be undone. Otherwise the
-   * start fails or waits. Only a node that stores the consumers can tell whether they fit.
-   */
-  private boolean verifyMigration(ClusterState state) {
-    List<String> holderIds =
-        state.getMembership(Format2Register.REGISTRY_PARTITION).members().stream()
-            .map(Member::nodeId)
-            .toList();
-    if (!holderIds.contains(nodeId)) {
-      if (!hasLoggedMigrationWait) {
-        hasLoggedMigrationWait = true;
-        LOGGER.warn(
-            "Node {} waits for one of these nodes to migrate the cluster state: nodeIds={}",
-            nodeId,
-            holderIds);
-      }
-      backoff.scheduleRetry(loop, this::readMetadata);
-      return false;
-    }
-    Format2Registry consumers = Format2Registry.readFrom(store);
-    ConsumerRegistry registry = consumers.extendRegistry(state);
-    if (!registry.isMigrated()) {
-      fail(
-          new ClusterOperationException(
-              "Node %s cannot migrate the cluster state, because its consumers do not fit in one ZooKeeper request: consumerCount=%d maxCount=%d. No data was modified. Start all nodes with version 0.2, and drop the obsolete consumers."
-                  .formatted(
-                      nodeId, consumers.registrations().size(), registry.registrations().size())));
-    }
-    return registry.isMigrated();
   }
 
   private void raiseIncarnation(

@@ -23,6 +23,7 @@ public record NodeEnvironment(
     MetadataStore metadataStore,
     KeptCopies keptCopies,
     StartHistory startHistory,
+    Migration migration,
     AccessPolicy accessPolicy,
     NodeSettings settings,
     NodeMetrics metrics,

@@ -15,7 +15,6 @@ import io.puffinwal.server.audit.AuditEntry;
 import io.puffinwal.server.controller.ControlPlane;
 import io.puffinwal.server.hold.CursorService;
 import io.puffinwal.server.hold.RecordReleaser;
-import io.puffinwal.server.hold.RegistryMigration;
 import io.puffinwal.server.hold.RegistryService;
 import io.puffinwal.server.join.JoinService;
 import io.puffinwal.server.lifecycle.NodeStartup;
@@ -104,6 +103,7 @@ public final class StorageNode {
             environment.metadataStore(),
             environment.keptCopies(),
             environment.startHistory(),
+            environment.migration(),
             environment.settings().advertisedAddress(),
             environment.settings().zone(),
             environment.onFatalError(),
@@ -269,8 +269,8 @@ public final class StorageNode {
     subscriptions.registerHandlers(dispatcher);
     table.setObserver(subscriptions);
     new RegistryService(context, () -> accessPolicy).registerHandlers(dispatcher);
-    RegistryMigration.start(context);
     CursorService cursors = new CursorService(context);
+    environment.migration().startConsumerMigration(context, cursors);
     cursors.start(dispatcher);
     RecordReleaser releaser =
         new RecordReleaser(context, cursors, () -> retentionLimits.maxHeldShare());

@@ -24,6 +24,7 @@ import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
 import io.puffinwal.server.metrics.NodeCollector;
 import io.puffinwal.server.metrics.RequestMetrics;
 import io.puffinwal.server.metrics.SecurityStatus;
+import io.puffinwal.server.node.Migration;
 import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
@@ -91,15 +92,16 @@ public final class NodeServer implements AutoCloseable {
    *     limit is too low for {@code config}
    */
   public static NodeServer start(NodeConfig config, WarmUpWorkload workload) throws IOException {
-    return start(config, workload, new StartHistory());
+    return start(config, workload, new StartHistory(), Migration.NONE);
   }
 
   /** Starts a further incarnation of the process that {@code startHistory} describes. */
-  static NodeServer start(NodeConfig config, WarmUpWorkload workload, StartHistory startHistory)
+  static NodeServer start(
+      NodeConfig config, WarmUpWorkload workload, StartHistory startHistory, Migration migration)
       throws IOException {
     NodeServer server = new NodeServer(config);
     try {
-      server.startComponents(workload, startHistory);
+      server.startComponents(workload, startHistory, migration);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -144,8 +146,8 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
-  private synchronized void startComponents(WarmUpWorkload workload, StartHistory startHistory)
-      throws IOException {
+  private synchronized void startComponents(
+      WarmUpWorkload workload, StartHistory startHistory, Migration migration) throws IOException {
     TlsContexts tls = runtime.getTlsContexts();
     if (tls != null) {
       ConfigFiles.requireNodeCertificate(config, tls.getFiles());
@@ -175,6 +177,7 @@ public final class NodeServer implements AutoCloseable {
                 metadataStore,
                 keptCopies,
                 startHistory,
+                migration,
                 accessPolicy,
                 config.node(),
                 metrics,

@@ -6,6 +6,7 @@ import io.puffinwal.runtime.Backoff;
 import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.server.lifecycle.StartHistory;
 import io.puffinwal.server.metadata.NodeRestartException;
+import io.puffinwal.server.node.Migration;
 import io.puffinwal.server.warmup.WarmUpWorkload;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
@@ -29,12 +30,18 @@ public final class NodeSupervisor {
 
   private final Supplier<NodeConfig> configLoader;
   private final StartHistory startHistory;
+  private final Migration migration;
   private final Backoff backoff = new Backoff(Duration.ofMillis(200), MAX_RESTART_DELAY);
 
   /** Null between two incarnations, so that the next one can use the memory of the previous one. */
   private volatile @Nullable NodeServer server;
 
-  NodeSupervisor(Supplier<NodeConfig> configLoader, StartHistory startHistory, NodeServer server) {
+  NodeSupervisor(
+      Supplier<NodeConfig> configLoader,
+      StartHistory startHistory,
+      Migration migration,
+      NodeServer server) {
+    this.migration = migration;
     this.startHistory = startHistory;
     this.configLoader = configLoader;
     this.server = server;
@@ -49,13 +56,17 @@ public final class NodeSupervisor {
    *     directory
    */
   public static Optional<Throwable> runUntilShutdown(
-      Supplier<NodeConfig> configLoader, WarmUpWorkload workload) throws IOException {
+      Supplier<NodeConfig> configLoader, WarmUpWorkload workload, Migration migration)
+      throws IOException {
     NodeConfig config = configLoader.get();
     AsyncLogStream log = AsyncLogStream.replaceStderr();
     var startHistory = new StartHistory();
     var supervisor =
         new NodeSupervisor(
-            configLoader, startHistory, NodeServer.start(config, workload, startHistory));
+            configLoader,
+            startHistory,
+            migration,
+            NodeServer.start(config, workload, startHistory, migration));
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> supervisor.stopServer(log), "puffin-shutdown"));
     return supervisor.restartUntilTermination();
@@ -110,7 +121,7 @@ public final class NodeSupervisor {
   private boolean attemptStart(NodeConfig config) throws IOException {
     try {
       // The JVM is warm already.
-      server = NodeServer.start(config, (_, _) -> 0, startHistory);
+      server = NodeServer.start(config, (_, _) -> 0, startHistory, migration);
       return true;
     } catch (IOException e) {
       if (!DataDirectory.isFormatted(config.dataDirectory())) {

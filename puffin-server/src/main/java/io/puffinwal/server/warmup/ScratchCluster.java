@@ -13,6 +13,7 @@ import io.puffinwal.server.lifecycle.StartHistory;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.metrics.RequestMetrics;
+import io.puffinwal.server.node.Migration;
 import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeSettings;
 import io.puffinwal.server.node.StorageNode;
@@ -118,6 +119,7 @@ public final class ScratchCluster {
                 metadataStore,
                 KeptCopies.NONE,
                 new StartHistory(),
+                Migration.NONE,
                 AccessPolicy.ALLOW_ALL,
                 NodeSettings.createDefault(address),
                 options.metricsFactory().get(),

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.server.lifecycle.StartHistory;
+import io.puffinwal.server.node.Migration;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -30,6 +31,7 @@ class NodeSupervisorTest {
                 return config;
               },
               new StartHistory(),
+              Migration.NONE,
               failedServer);
 
       try (NodeServer server = supervisor.restartServer()) {

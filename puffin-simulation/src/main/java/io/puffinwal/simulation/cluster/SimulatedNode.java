@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.cluster;
 
+import io.puffinwal.migration.ReleaseMigration;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.runtime.Connection;
@@ -173,6 +174,7 @@ public final class SimulatedNode {
                 cluster.getMetadata().createClient(process),
                 keptCopies,
                 startHistory,
+                new ReleaseMigration(),
                 cluster.overrides.accessPolicy(),
                 cluster.getSettings().createNodeSettings(address),
                 cluster.overrides.metrics(),

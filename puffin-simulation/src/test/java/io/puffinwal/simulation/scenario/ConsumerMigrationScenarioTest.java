@@ -6,8 +6,8 @@ import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.RequestRefusedException;
+import io.puffinwal.migration.Format2Register;
 import io.puffinwal.protocol.ConsumerName;
-import io.puffinwal.protocol.Format2Register;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
@@ -29,6 +29,7 @@ import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.workload.SimulatedConsumer;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +49,7 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
   @RepeatedTest(SEED_COUNT)
   void holdsRecordsThroughoutAndResumesAtTheOldCursor() {
     List<AppendHistory> appends = stopClusterWithFormat2Consumer();
-    // Clients must read the shards for as long as the nodes cannot copy them.
-    dropMessages(ConsumerMigrationScenarioTest::isMigrationRead);
+    Runnable heal = dropMessages(ConsumerMigrationScenarioTest::isMigrationRead);
 
     cluster.listNodes().forEach(SimulatedNode::start);
     waitUntil(() -> cluster.getState().consumers().isMigrated());
@@ -59,6 +59,13 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
         .map(ConsumerRegistration::name)
         .containsExactly(new ConsumerName("feed", "ledger"));
     assertThat(cluster.listNodes()).allMatch(node -> storesRecord(node, appends.getFirst()));
+    var listing = startClient().listConsumerCursors(getFeed());
+    runMillis(1000);
+    assertThat(listing.isDone()).isFalse();
+
+    heal.run();
+    waitUntil(this::isCursorCopied);
+
     assertThat(waitForValue(startClient().listConsumerCursors(getFeed())))
         .containsExactly(new ConsumerCursor("feed", "ledger", 2, 6, 6));
     SimulatedConsumer consumer = openConsumer(startClient());
@@ -87,14 +94,9 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
     runMillis(3000);
     assertThat(getVoter(ZONE_B).getGauges().heldSpaceByConsumer().get("feed").recordCount())
         .isEqualTo(4);
-    HeldMessages shardReads =
-        recordMessages(
-            delivery ->
-                delivery.message() instanceof GetStatus request
-                    && request.id().name().isRegister());
+
     assertThat(waitForValue(startClient().listConsumerCursors(getFeed())))
         .containsExactly(new ConsumerCursor("feed", "ledger", 2, 6, 6));
-    assertThat(shardReads.getCount()).isZero();
     cluster.setRetentionLimits(RetentionLimits.NONE);
   }
 
@@ -116,23 +118,17 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void runningInstanceContinuesWhileNodesCopyItsCursor() {
+  void openWaitsUntilNodesHaveCopiedTheCursor() {
     stopClusterWithFormat2Consumer();
     Runnable heal = dropMessages(ConsumerMigrationScenarioTest::isMigrationRead);
     cluster.listNodes().forEach(SimulatedNode::start);
     waitUntil(() -> cluster.getState().consumers().isMigrated());
+    scheduler.schedule(Duration.ofSeconds(1).toNanos(), heal);
+
     SimulatedConsumer consumer = openConsumer(startClient());
-    waitForValue(consumer.commitPages(pollUntil(consumer, 6)));
-    assertThat(isCursorCopied()).isFalse();
 
-    heal.run();
-    waitUntil(this::isCursorCopied);
-
-    commitRecords(openWriter(), 1);
-    assertThat(listSequences(pollUntil(consumer, 7))).containsExactly(6L);
-    // The copy of the older cursor has not lowered the committed one.
-    assertThat(waitForValue(startClient().listConsumerCursors(getFeed())))
-        .containsExactly(new ConsumerCursor("feed", "ledger", 6, 6, 7));
+    assertThat(isCursorCopied()).isTrue();
+    assertThat(listSequences(pollUntil(consumer, 6))).containsExactly(2L, 3L, 4L, 5L);
   }
 
   private boolean isCursorCopied() {
@@ -173,7 +169,8 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
     killClient(writer.getClient());
     cluster.listNodes().forEach(SimulatedNode::crash);
     network.heal();
-    cluster.changeState(state -> state.withConsumers(ConsumerRegistry.UNMIGRATED));
+    cluster.changeState(
+        state -> state.withConsumers(ConsumerRegistry.UNMIGRATED).withFeatureLevel(3));
     runMillis(1000);
     return appends;
   }

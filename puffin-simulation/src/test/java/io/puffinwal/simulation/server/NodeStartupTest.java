@@ -3,6 +3,7 @@ package io.puffinwal.simulation.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.puffinwal.migration.ReleaseMigration;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
@@ -10,7 +11,6 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.Release;
@@ -50,6 +50,8 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeStartupTest extends MetadataFixture {
   private static final StoreSettings STORE_SETTINGS = StoreSettings.createDefault(8 << 20);
@@ -102,6 +104,7 @@ class NodeStartupTest extends MetadataFixture {
               metadata.createClient(loop),
               KeptCopies.NONE,
               startHistory,
+              new ReleaseMigration(),
               "a0:2",
               zone,
               error -> fatalError = error,
@@ -478,7 +481,12 @@ class NodeStartupTest extends MetadataFixture {
     byte[] format1Value = encodeInFormat1(getState());
     metadata.restoreValues(
         Map.of(StoredClusterState.KEY, new MetadataStore.VersionedValue(format1Value, 0)));
-    network.listen("b0:1", createProcess(), NodeStartupTest::createOlderNodeSession);
+    network.listen(
+        "b0:1",
+        createProcess(),
+        connection ->
+            createSession(
+                connection, new Failure(Failure.Code.INVALID_REQUEST, "Unknown message type")));
 
     NodeProcess refused = startProcess(createUsedDisk(1));
 
@@ -489,8 +497,35 @@ class NodeStartupTest extends MetadataFixture {
     network.stopListening("b0:1");
 
     assertThat(startProcess(createUsedDisk(1)).stateStore).isNotNull();
-    assertThat(ClusterStateCodec.hasOlderFormat(metadata.getValue(StoredClusterState.KEY).value()))
-        .isFalse();
+    assertThat(getState().featureLevel()).isEqualTo(Release.MIN_FEATURE_LEVEL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void raisesTheLevelOnlyAfterNodesAtALowerLevelHaveStopped(int featureLevel) {
+    first.loop.kill();
+    changeState(state -> state.withFeatureLevel(featureLevel));
+    byte[] oldValue = metadata.getValue(StoredClusterState.KEY).value();
+    listenAsNode("b0", CLUSTER_ID, NodeMetadata.Status.SERVING, oldValue);
+    listenAsNode("c0", CLUSTER_ID, NodeMetadata.Status.STARTING, oldValue);
+
+    assertThat(startProcess(cloneFirstDisk()).fatalError)
+        .hasMessageContaining("featureLevel=%d nodeIds=[b0]", featureLevel)
+        .hasMessageContaining("raise-level");
+    assertThat(metadata.getValue(StoredClusterState.KEY).value()).isEqualTo(oldValue);
+
+    network.stopListening("b0:1");
+    listenAsNode("b0", new UUID(7, 7), NodeMetadata.Status.SERVING, oldValue);
+
+    assertThat(startProcess(cloneFirstDisk()).stateStore.getState().featureLevel())
+        .isEqualTo(Release.MIN_FEATURE_LEVEL);
+  }
+
+  private void listenAsNode(
+      String nodeId, UUID clusterId, NodeMetadata.Status status, byte[] stateValue) {
+    var response = new NodeMetadata(clusterId, nodeId, status, false, 1, stateValue, 0, false);
+    network.listen(
+        nodeId + ":1", createProcess(), connection -> createSession(connection, response));
   }
 
   @Test
@@ -616,11 +651,11 @@ class NodeStartupTest extends MetadataFixture {
         });
   }
 
-  private static ConnectionListener createOlderNodeSession(Connection connection) {
+  private static ConnectionListener createSession(Connection connection, Message response) {
     return new ConnectionListener() {
       @Override
       public void handleMessage(long requestId, Message message) {
-        connection.send(0, new Failure(Failure.Code.INVALID_REQUEST, "Unknown message type"));
+        connection.send(0, response);
       }
 
       @Override

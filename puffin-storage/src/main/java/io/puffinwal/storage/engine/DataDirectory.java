@@ -55,6 +55,13 @@ public final class DataDirectory {
     }
   }
 
+  /** Returns the format of {@code directory}, which a running node may have locked. */
+  public static int readFormatVersion(Path directory) throws IOException {
+    try (FileDisk disk = FileDisk.openWithoutLock(directory)) {
+      return new ManifestFiles(new RetryingReader(disk)).getManifest().formatVersion();
+    }
+  }
+
   /**
    * Returns how many data files a store with {@code settings} may keep open. Formatting has fixed
    * their size, and a directory may exceed a capacity that was lowered since.

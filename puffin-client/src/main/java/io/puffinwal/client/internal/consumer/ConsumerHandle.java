@@ -62,11 +62,7 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
   private @Nullable Poll poll;
   private @Nullable PuffinException stopCause;
 
-  ConsumerHandle(
-      CursorReader reader,
-      CallDispatcher dispatcher,
-      ConsumerRegistration consumer,
-      Format2Cursors format2Cursors) {
+  ConsumerHandle(CursorReader reader, CallDispatcher dispatcher, ConsumerRegistration consumer) {
     this.dispatcher = dispatcher;
     cluster = reader.cluster();
     reads = reader.reads();
@@ -78,9 +74,7 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
     long bufferBytes =
         Math.min(settings.totalReadAheadBytes(), READ_AHEAD_MULTIPLIER * settings.readAheadBytes());
     buffer = new PendingPages(bufferBytes, () -> dispatcher.tryExecute(this::deliverPages));
-    follower =
-        new PrefixFollower(
-            reader, dispatcher, readScope, consumer, registration, format2Cursors, cursors, buffer);
+    follower = new PrefixFollower(reader, dispatcher, readScope, consumer, registration, buffer);
   }
 
   /** Starts to read, and completes the open's {@code future}. */

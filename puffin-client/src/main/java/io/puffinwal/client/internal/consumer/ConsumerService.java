@@ -43,17 +43,10 @@ public final class ConsumerService {
     new RegistryChange(cluster, scope, name.name())
         .openConsumer(
             name,
-            consumer ->
-                Format2Cursors.readCursors(
-                    reader,
-                    scope,
-                    List.of(consumer),
-                    null,
-                    format2Cursors -> {
-                      scope.end();
-                      new ConsumerHandle(reader, dispatcher, consumer, format2Cursors)
-                          .start(future);
-                    }));
+            consumer -> {
+              scope.end();
+              new ConsumerHandle(reader, dispatcher, consumer).start(future);
+            });
   }
 
   public void dropConsumer(String name, CompletableFuture<Void> future) {
@@ -197,19 +190,10 @@ public final class ConsumerService {
                 Collectors.groupingBy(
                     consumer -> consumer.name().logPrefix(), TreeMap::new, Collectors.toList()));
     List<ConsumerCursor> results = new ArrayList<>();
-    Format2Cursors.readCursors(
-        reader,
-        scope,
-        consumers,
-        null,
-        format2 -> {
-          var countdown =
-              new Countdown(
-                  groups.size(),
-                  () -> omitRemovedConsumers(scope, null, consumers, results, onResults));
-          groups.forEach(
-              (prefix, group) -> queryPrefix(scope, prefix, group, format2, results, countdown));
-        });
+    var countdown =
+        new Countdown(
+            groups.size(), () -> omitRemovedConsumers(scope, null, consumers, results, onResults));
+    groups.forEach((prefix, group) -> queryPrefix(scope, prefix, group, results, countdown));
   }
 
   /** Finishes one step of {@code countdown} when {@code results} has the cursors of all logs. */
@@ -217,7 +201,6 @@ public final class ConsumerService {
       Scope scope,
       String prefix,
       List<ConsumerRegistration> consumers,
-      Format2Cursors format2,
       List<ConsumerCursor> results,
       Countdown countdown) {
     reads.listMetadataLogs(
@@ -234,7 +217,7 @@ public final class ConsumerService {
               scope,
               log,
               consumers,
-              consumer -> format2.getCursor(consumer, log, state.cursors()),
+              state.cursors(),
               cursors -> {
                 cluster.getOperations().restartTimeout(scope);
                 results.addAll(cursors == null ? List.of() : cursors);

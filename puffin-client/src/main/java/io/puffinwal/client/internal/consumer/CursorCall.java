@@ -115,19 +115,22 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
     ClusterState state = cluster.getState();
     Predicate<Vote<StoreCursorsResponse>> isKnownState =
         vote -> vote.response().stateVersion() <= state.version();
-    if (!state.consumers().isMigrated() && state.consumers().registrations().isEmpty()) {
+    ConsumerRegistry registry = state.consumers();
+    if (registry.isMigrated()
+        ? registry.hasUnmigratedCursors()
+        : registry.registrations().isEmpty()) {
       scope.recordProblem(
-          "the consumers of version 0.2 are not migrated: partition 0 has no voter");
+          "the nodes are migrating the consumers of an earlier release, which needs ZooKeeper and a quorum of every partition");
     } else if (isQuorum(votes, isKnownState.and(this::isAccepted))) {
       finish();
-      if (state.consumers().isMigrated() || acceptsPartialRegistry) {
+      if (registry.isMigrated() || acceptsPartialRegistry) {
         onQuorum.run();
       } else {
-        scope.fail(createOverflowFailure(state.consumers()));
+        scope.fail(createOverflowFailure(registry));
       }
     } else if (consumer != null
         && isQuorum(votes, isKnownState.and(vote -> vote.result() == Result.DELETED))) {
-      scope.fail(createRemovalFailure(state.consumers(), consumer.name().name()));
+      scope.fail(createRemovalFailure(registry, consumer.name().name()));
     }
   }
 

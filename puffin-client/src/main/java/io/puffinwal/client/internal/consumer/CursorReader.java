@@ -95,23 +95,18 @@ record CursorReader(ClusterView cluster, ReadService reads) {
       List<ConsumerRegistration> consumers,
       BiConsumer<Cursors, MetadataEntry> onEntry,
       Consumer<@Nullable List<ConsumerCursor>> onCursors) {
-    Format2Cursors.readCursors(
-        this,
+
+    readMetadataLog(
         scope,
-        consumers,
         log,
-        format2 ->
-            readMetadataLog(
+        state ->
+            describeCursors(
                 scope,
                 log,
-                state ->
-                    describeCursors(
-                        scope,
-                        log,
-                        consumers,
-                        consumer -> format2.getCursor(consumer, log, state.cursors()),
-                        entry -> onEntry.accept(state.cursors(), entry),
-                        onCursors)));
+                consumers,
+                state.cursors(),
+                entry -> onEntry.accept(state.cursors(), entry),
+                onCursors));
   }
 
   /**
@@ -121,18 +116,20 @@ record CursorReader(ClusterView cluster, ReadService reads) {
       Scope scope,
       LogName log,
       List<ConsumerRegistration> consumers,
-      ToLongFunction<ConsumerRegistration> getCursor,
+      Cursors cursors,
       Consumer<@Nullable List<ConsumerCursor>> onCursors) {
-    describeCursors(scope, log, consumers, getCursor, entry -> {}, onCursors);
+    describeCursors(scope, log, consumers, cursors, entry -> {}, onCursors);
   }
 
   private void describeCursors(
       Scope scope,
       LogName log,
       List<ConsumerRegistration> consumers,
-      ToLongFunction<ConsumerRegistration> getCursor,
+      Cursors cursors,
       Consumer<MetadataEntry> onEntry,
       Consumer<@Nullable List<ConsumerCursor>> onCursors) {
+    ToLongFunction<ConsumerRegistration> getCursor =
+        consumer -> cursors.getSequence(consumer.ids());
     long minCursor = consumers.stream().mapToLong(getCursor).min().orElse(Long.MAX_VALUE);
     String logName = log.toString();
     reads.queryLog(

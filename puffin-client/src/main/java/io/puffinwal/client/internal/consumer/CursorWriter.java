@@ -87,12 +87,6 @@ final class CursorWriter {
     this.consumer = consumer;
   }
 
-  /** Raises a cursor with a later flush. */
-  void queueCursor(LogCursor cursor, long sequence) {
-    addCursor(cursor, sequence, 0);
-    flushBatches();
-  }
-
   /** Raises the cursors, and runs {@code onCommit} unless {@code operation} ends first. */
   void commitCursors(List<Advance> advances, Scope operation, Runnable onCommit) {
     if (advances.isEmpty()) {

@@ -35,8 +35,6 @@ final class PrefixFollower implements PartitionWatch.Listener {
   private final Scope scope;
   private final ConsumerRegistration consumer;
   private final RegistrationCheck registration;
-  private final Format2Cursors format2Cursors;
-  private final CursorWriter cursorWriter;
   private final PendingPages buffer;
   private final Map<String, FollowedLog> logs = new LinkedHashMap<>();
 
@@ -46,16 +44,12 @@ final class PrefixFollower implements PartitionWatch.Listener {
       Scope scope,
       ConsumerRegistration consumer,
       RegistrationCheck registration,
-      Format2Cursors format2Cursors,
-      CursorWriter cursorWriter,
       PendingPages buffer) {
     this.reader = reader;
     this.dispatcher = dispatcher;
     this.scope = scope;
     this.consumer = consumer;
     this.registration = registration;
-    this.format2Cursors = format2Cursors;
-    this.cursorWriter = cursorWriter;
     this.buffer = buffer;
     cluster = reader.cluster();
     scope.addEndListener(() -> logs.values().forEach(FollowedLog::cancelTail));
@@ -171,11 +165,8 @@ final class PrefixFollower implements PartitionWatch.Listener {
       if (metadataLog.cursors().getSequence(List.of(consumer.getId())) > 0) {
         cursor.markStored();
       }
-      long cursorSequence = format2Cursors.getCursor(consumer, name, metadataLog.cursors());
-      if (cursorSequence > metadataLog.cursors().getSequence(consumer.ids())) {
-        cursorWriter.queueCursor(cursor, cursorSequence);
-      }
-      startSequence = Math.max(getNextSequence(), cursorSequence);
+      startSequence =
+          Math.max(getNextSequence(), metadataLog.cursors().getSequence(consumer.ids()));
       storedCursor = metadataLog.cursors().getCursor(consumer.ids());
       long removalVersion = metadataLog.cursors().getRemovalVersion();
       if (metadataLog.commit().end() == 0 && entry.retainedSequence() > startSequence) {

@@ -1,6 +1,6 @@
-package io.puffinwal.server.hold;
+package io.puffinwal.migration;
 
-import io.puffinwal.protocol.Format2Register;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
@@ -8,6 +8,7 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Backoff;
+import io.puffinwal.server.hold.CursorService;
 import io.puffinwal.server.quorum.QuorumRequest;
 import io.puffinwal.server.replica.NodeContext;
 import java.time.Duration;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the cursor shards of format 2 to a quorum of each metadata log, one consumer at a time,
- * and then clears the consumer's {@link ConsumerRegistration#format2Id}. Until then, clients read
- * the shards, and no cap applies. Every step is idempotent. The first voter of the registry's
+ * and then clears the consumer's {@link ConsumerRegistration#format2Id}. Until then, consumers'
+ * calls wait, and no cap applies. Every step is idempotent. The first voter of the registry's
  * partition runs it. Not thread-safe.
  */
 final class CursorMigration {
@@ -58,7 +59,7 @@ final class CursorMigration {
   }
 
   private boolean isFirstVoter(ClusterState state) {
-    return state.getMembership(Format2Register.REGISTRY_PARTITION).members().stream()
+    return state.getMembership(QuorumLogId.REGISTRY_PARTITION).members().stream()
         .filter(Member::isVoter)
         .limit(1)
         .anyMatch(member -> member.nodeId().equals(context.table().getNodeId()));

@@ -1,7 +1,12 @@
-package io.puffinwal.protocol;
+package io.puffinwal.migration;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.ConsumerName;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.Wire;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,17 +28,11 @@ import org.jspecify.annotations.Nullable;
  * @param consumerId the same in a registration and in its shards; 0 in an empty register
  */
 public record Format2Register(long consumerId, Map<LogName, Long> cursors) {
-  /** Holds all registrations. */
-  public static final int REGISTRY_PARTITION = 0;
 
   public static final int SHARD_COUNT = 32;
 
   private static final Format2Register EMPTY = new Format2Register(0, Map.of());
   private static final String SEPARATOR = String.valueOf(LogName.REGISTER_SEPARATOR);
-
-  public static boolean isRegistration(LogName name) {
-    return name.isRegister() && name.toString().startsWith(SEPARATOR + "r" + SEPARATOR);
-  }
 
   /** Returns the consumer that owns {@code register}, or null if the name has another layout. */
   public static @Nullable ConsumerName parseName(LogName register) {

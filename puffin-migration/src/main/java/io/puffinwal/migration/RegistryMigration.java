@@ -1,10 +1,9 @@
-package io.puffinwal.server.hold;
+package io.puffinwal.migration;
 
-import io.puffinwal.protocol.Format2Register;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
-import io.puffinwal.server.lifecycle.Format2Registry;
 import io.puffinwal.server.replica.AcceptedFork;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -18,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * voter of their partition holds all of them (R18). Those that do not fit are copied once the
  * operator has dropped others.
  */
-public final class RegistryMigration {
+final class RegistryMigration {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegistryMigration.class);
 
   private final NodeContext context;
@@ -29,13 +28,13 @@ public final class RegistryMigration {
     this.context = context;
   }
 
-  public static void start(NodeContext context) {
+  static void start(NodeContext context) {
     var migration = new RegistryMigration(context);
     context.cluster().addListener(migration::handleState);
   }
 
   private void handleState(ClusterState state) {
-    Partition partition = context.table().getPartition(Format2Register.REGISTRY_PARTITION);
+    Partition partition = context.table().getPartition(QuorumLogId.REGISTRY_PARTITION);
     if (isWriting || state.consumers().isMigrated() || !partition.isServing()) {
       return;
     }

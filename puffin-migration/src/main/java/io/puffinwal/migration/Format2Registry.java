@@ -1,13 +1,13 @@
-package io.puffinwal.server.lifecycle;
+package io.puffinwal.migration;
 
 import io.puffinwal.protocol.ConsumerName;
-import io.puffinwal.protocol.Format2Register;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.util.ArrayList;
@@ -24,8 +24,7 @@ public record Format2Registry(List<ConsumerRegistration> registrations) {
     List<ConsumerRegistration> registrations = new ArrayList<>();
     for (StoredLog log : store.listLogs()) {
       LogName register = log.getId().name();
-      ConsumerName name =
-          Format2Register.isRegistration(register) ? Format2Register.parseName(register) : null;
+      ConsumerName name = register.isRegistration() ? Format2Register.parseName(register) : null;
       if (name != null
           && log.getState().entry().length > 0
           && !MetadataEntryCodec.isDeletionRecord(log.getState().entry())) {
