@@ -20,6 +20,7 @@ import java.util.UUID;
  * @param featureLevel see {@link Release}
  * @param formerAddresses written and read only by release 0.3.1, whose checksum of a state covers
  *     them. They are passed on unchanged until the feature level is raised
+ * @param historyNumber R26: raised whenever records may have been lost, and 0 below feature level 6
  */
 @RecordBuilder
 public record ClusterState(
@@ -32,7 +33,8 @@ public record ClusterState(
     List<Membership> partitions,
     ConsumerRegistry consumers,
     int featureLevel,
-    List<String> formerAddresses)
+    List<String> formerAddresses,
+    long historyNumber)
     implements ClusterStateBuilder.With {
   public ClusterState {
     zones = List.copyOf(zones);
@@ -60,7 +62,8 @@ public record ClusterState(
         partitions,
         ConsumerRegistry.EMPTY,
         Release.CURRENT.maxFeatureLevel(),
-        List.of());
+        List.of(),
+        0);
   }
 
   /** Returns the node, which must be registered. */
@@ -86,6 +89,16 @@ public record ClusterState(
 
   public ClusterState withController(String nodeId) {
     return withControllerNodeId(nodeId);
+  }
+
+  /**
+   * R26: raises the history number, from feature level 6 on. It exceeds the version, so a rebuilt
+   * state, whose version exceeds all earlier ones, never reuses a number.
+   */
+  public ClusterState startHistory() {
+    return featureLevel < Release.RELEASE_040_FEATURE_LEVEL
+        ? this
+        : withHistoryNumber(Math.max(version, historyNumber) + 1);
   }
 
   /** Adds or replaces {@code node}. */

@@ -19,6 +19,9 @@ public final class ClusterStateCodec {
   /** Written only for a state in which release 0.3.1 has recorded former addresses. */
   private static final int FORMAT_VERSION_WITH_FORMER_ADDRESSES = 4;
 
+  /** Written only if the history number is above 0, which needs feature level 6. */
+  private static final int FORMAT_VERSION_WITH_HISTORY_NUMBER = 5;
+
   private static final int FIRST_FORMAT_VERSION_WITH_CONSUMERS = 3;
   private static final int OLDEST_FORMAT_VERSION = 1;
 
@@ -29,8 +32,8 @@ public final class ClusterStateCodec {
 
   /** Writes {@code state}. Partitions refer to nodes by their index in the node list. */
   public static void encode(ClusterState state, ByteBuf out) {
-    boolean hasFormerAddresses = !state.formerAddresses().isEmpty();
-    out.writeByte(hasFormerAddresses ? FORMAT_VERSION_WITH_FORMER_ADDRESSES : FORMAT_VERSION);
+    int formatVersion = selectFormatVersion(state);
+    out.writeByte(formatVersion);
     Wire.writeUuid(out, state.clusterId());
     Wire.writeVarLong(out, state.version());
     Wire.writeVarLong(out, state.tombstoneGeneration());
@@ -40,10 +43,22 @@ public final class ClusterStateCodec {
     Wire.writeList(out, state.partitions(), new MembershipCodec.Encoder(state)::encodeMembership);
     state.consumers().encode(out);
     Wire.writeVarLong(out, state.featureLevel());
-    if (hasFormerAddresses) {
+    if (formatVersion >= FORMAT_VERSION_WITH_FORMER_ADDRESSES) {
       Wire.writeList(
           out, state.formerAddresses(), (address, buffer) -> Wire.writeString(buffer, address));
     }
+    if (formatVersion >= FORMAT_VERSION_WITH_HISTORY_NUMBER) {
+      Wire.writeVarLong(out, state.historyNumber());
+    }
+  }
+
+  private static int selectFormatVersion(ClusterState state) {
+    if (state.historyNumber() > 0) {
+      return FORMAT_VERSION_WITH_HISTORY_NUMBER;
+    }
+    return state.formerAddresses().isEmpty()
+        ? FORMAT_VERSION
+        : FORMAT_VERSION_WITH_FORMER_ADDRESSES;
   }
 
   /**
@@ -74,7 +89,7 @@ public final class ClusterStateCodec {
 
   /**
    * Applies the output of {@link #encodeChanges} to a state that has the same node ids, consumers,
-   * feature level and former addresses.
+   * feature level, former addresses and history number.
    */
   public static ClusterState applyChanges(ClusterState base, long version, ByteBuf in) {
     long tombstoneGeneration = Wire.readVarLong(in);
@@ -103,7 +118,8 @@ public final class ClusterStateCodec {
         partitions,
         base.consumers(),
         base.featureLevel(),
-        base.formerAddresses());
+        base.formerAddresses(),
+        base.historyNumber());
   }
 
   /**
@@ -123,11 +139,10 @@ public final class ClusterStateCodec {
   public static ClusterState decode(ByteBuf in) {
     int formatVersion = in.readUnsignedByte();
     if (formatVersion < OLDEST_FORMAT_VERSION
-        || formatVersion > FORMAT_VERSION_WITH_FORMER_ADDRESSES) {
+        || formatVersion > FORMAT_VERSION_WITH_HISTORY_NUMBER) {
       throw new MalformedDataException(
           "Unsupported cluster state format: version=%d supportedVersions=%d-%d"
-              .formatted(
-                  formatVersion, OLDEST_FORMAT_VERSION, FORMAT_VERSION_WITH_FORMER_ADDRESSES));
+              .formatted(formatVersion, OLDEST_FORMAT_VERSION, FORMAT_VERSION_WITH_HISTORY_NUMBER));
     }
     UUID clusterId = Wire.readUuid(in);
     long version = Wire.readVarLong(in);
@@ -167,6 +182,7 @@ public final class ClusterStateCodec {
             : Wire.readVarInt(in),
         formatVersion < FORMAT_VERSION_WITH_FORMER_ADDRESSES
             ? List.of()
-            : Wire.readList(in, Wire::readString));
+            : Wire.readList(in, Wire::readString),
+        formatVersion < FORMAT_VERSION_WITH_HISTORY_NUMBER ? 0 : Wire.readVarLong(in));
   }
 }

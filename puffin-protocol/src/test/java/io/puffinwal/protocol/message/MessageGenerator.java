@@ -146,13 +146,14 @@ final class MessageGenerator {
               generateLong(), members, generateList(0, () -> selectElement(nodeIds)));
         };
     return new ClusterState(
-        new UUID(random.nextLong(), random.nextLong()),
-        generateLong(),
-        generateLong(),
-        selectElement(nodeIds),
-        zones,
-        nodes,
-        generateList(1, generateMembership));
+            new UUID(random.nextLong(), random.nextLong()),
+            generateLong(),
+            generateLong(),
+            selectElement(nodeIds),
+            zones,
+            nodes,
+            generateList(1, generateMembership))
+        .withHistoryNumber(random.nextBoolean() ? 0 : generateLong());
   }
 
   /** Returns a non-negative value whose encoded length is about uniform. */
