@@ -97,8 +97,8 @@ public interface LogWriter extends AutoCloseable {
    * <p>A restore from another Puffin cluster also needs {@link
    * PuffinClientBuilder#setFirstSequences}, even at sequence 0, to expire that cluster's epochs.
    *
-   * @throws IllegalStateException if {@code timestampMillis} is positive, and this writer was
-   *     opened below feature level 4
+   * @throws IllegalArgumentException if {@code timestampMillis} is more than 2 s beyond the
+   *     cluster's time. The record is not accepted, and the writer remains usable.
    * @throws UnsupportedOperationException only in an application's own implementation
    */
   default CompletableFuture<Long> importRecord(byte[] payload, long timestampMillis) {

@@ -18,6 +18,7 @@ import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.NodeTime;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StateNotice;
@@ -266,6 +267,7 @@ final class StubCluster implements AutoCloseable {
       }
       return switch (request.getType()) {
         case HELLO -> new Welcome(Release.CURRENT.maxFeatureLevel(), clusterId, nodeId);
+        case GET_TIME -> new NodeTime(0);
         case PING -> new StateNotice(state.version());
         case GET_CLUSTER_STATE, GET_CLUSTER_DELTA -> new ClusterStateResponse(state);
         default -> null;

@@ -14,9 +14,6 @@ public record Release(String version, int maxFeatureLevel) {
   /** The lowest level at which nodes and clients run. A cluster below it is migrated first. */
   public static final int MIN_FEATURE_LEVEL = 5;
 
-  /** From this level on, records have timestamps, and epochs have an opening time and principal. */
-  public static final int TIMESTAMP_FEATURE_LEVEL = 4;
-
   /** From this level on, nodes and clients use the formats that release 0.3.1 cannot read. */
   public static final int RELEASE_040_FEATURE_LEVEL = 6;
 

@@ -11,6 +11,8 @@ public enum MessageType {
   WELCOME(2, Right.NONE),
   FAILURE(3, Right.NONE),
   PING(4, Right.CONNECT),
+  GET_TIME(155, Right.CONNECT),
+  NODE_TIME(156, Right.NONE),
   STATE_NOTICE(5, Right.NONE),
   GET_CLUSTER_STATE(6, Right.CONNECT),
   CLUSTER_STATE_RESPONSE(7, Right.NONE),

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.GetNodeReport;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.NodeTime;
 import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodePool;
@@ -47,6 +48,10 @@ public final class ControlPlane {
     Controller controller = new Controller(loop, nodeId, stateStore, peers, reporter, settings);
     controller.start();
 
+    registry.accept(
+        MessageType.GET_TIME,
+        (session, requestId, request) ->
+            session.respond(requestId, new NodeTime(Math.max(0, loop.getWallClockMillis()))));
     registry.accept(
         MessageType.GET_NODE_REPORT,
         (session, requestId, request) ->

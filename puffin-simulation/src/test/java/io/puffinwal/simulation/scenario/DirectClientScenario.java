@@ -10,6 +10,7 @@ import io.puffinwal.runtime.Network;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.simulation.cluster.ClusterSettings;
+import io.puffinwal.simulation.cluster.Installations;
 import io.puffinwal.simulation.cluster.NodeOverrides;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
@@ -36,10 +37,17 @@ abstract class DirectClientScenario extends Scenario {
     AccessPolicy policy = _ -> (right, name) -> rights.isAllowed(right, name);
     cluster =
         new SimulatedCluster(
-            scheduler, settings, new NodeOverrides(policy, NodeMetrics.NONE, false, null));
+            scheduler,
+            settings,
+            new NodeOverrides(policy, NodeMetrics.NONE, false, null),
+            createInstallations());
     network = cluster.getNetwork();
     waitUntil(cluster::hasAllVoters);
     runMillis(500);
+  }
+
+  Installations createInstallations() {
+    return Installations.createCurrent();
   }
 
   PuffinClient connectClient() {

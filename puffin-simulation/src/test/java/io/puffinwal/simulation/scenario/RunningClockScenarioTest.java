@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
@@ -11,9 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R28: a writer's clock becomes wrong after its open. */
 class RunningClockScenarioTest extends DirectClientScenario {
@@ -68,11 +66,7 @@ class RunningClockScenarioTest extends DirectClientScenario {
     assertAppendHasCurrentTime();
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "Until nodes answer, a jump of both clocks resembles a pause",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(2)
   void firstAppendAfterAJumpOfBothClocksHasTheCurrentTime() {
     startWriter();
     process.stepClock(Duration.ofDays(1).toNanos());
@@ -137,10 +131,11 @@ class RunningClockScenarioTest extends DirectClientScenario {
   @RepeatedTest(2)
   void jumpOfTheMonotonicClockBeforeTheGrantsOfAnOpenShiftsNoTimestamp() {
     startWriter();
-    // No query replaces the first open's estimate, as if the grants had arrived before its result.
-    Runnable stopDropping = dropMessages(matchType(MessageType.GET_STATUS));
-    openSecondLog(MessageType.SEAL, () -> stepMonotonicClock(Duration.ofSeconds(4)));
-    stopDropping.run();
+    // The grants arrive before the result of any query.
+    HeldMessages queries = holdMessages(matchTimeRequests());
+    var open = startSecondOpen(MessageType.SEAL, () -> stepMonotonicClock(Duration.ofSeconds(4)));
+    queries.release();
+    writer = waitForResult(open);
 
     assertAppendHasCurrentTime();
   }
@@ -156,12 +151,12 @@ class RunningClockScenarioTest extends DirectClientScenario {
   @RepeatedTest(2)
   void heldAppendsGetTheTimesOfTheirAcceptance() {
     startWriter();
-    HeldMessages queries = holdMessages(matchType(MessageType.GET_STATUS));
+    HeldMessages queries = holdMessages(matchTimeRequests());
     suspendProcess(Duration.ofSeconds(3));
     List<Long> expectedMillis = new ArrayList<>();
     List<CompletableFuture<Long>> appends = new ArrayList<>();
     for (int count = 0; count < 4; count++) {
-      expectedMillis.add(scheduler.getWallClockNanos() / 1_000_000);
+      expectedMillis.add(getTrueMillis());
       appends.add(writer.appendRecord(new byte[count * 100]));
       runMillis(100);
     }
@@ -177,9 +172,8 @@ class RunningClockScenarioTest extends DirectClientScenario {
   }
 
   @RepeatedTest(2)
-  void heldAppendCommitsWithoutAnEstimate() {
+  void heldAppendCommitsWhileTheWallClockKeepsStepping() {
     startWriter();
-    dropMessages(matchType(MessageType.GET_STATUS));
     process.shiftWallClock(Duration.ofHours(1));
     CompletableFuture<Long> append = writer.appendRecord(new byte[1]);
     // A clock that keeps stepping must not extend the hold.
@@ -191,14 +185,108 @@ class RunningClockScenarioTest extends DirectClientScenario {
     assertThat(append).isCompletedWithValue(1L);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "Appends wait for the nodes' time for 2 s at most",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(2)
+  void heldAppendCommitsWhileTheProcessKeepsPausing() {
+    startWriter();
+    process.stepClock(Duration.ofSeconds(1).toNanos());
+    CompletableFuture<Long> append = writer.appendRecord(new byte[1]);
+    // Each run is too short for a round trip.
+    for (int count = 0; count < 20; count++) {
+      process.pause();
+      runMillis(700);
+      process.resume();
+      runMillis(0);
+    }
+
+    assertThat(append).isCompletedWithValue(1L);
+  }
+
+  @RepeatedTest(2)
+  void appendAfterAJumpOfBothClocksWaitsForLateAnswers() {
+    startWriter();
+    HeldMessages queries = holdMessages(matchTimeRequests());
+    process.stepClock(Duration.ofDays(1).toNanos());
+    long acceptedMillis = getTrueMillis();
+    CompletableFuture<Long> append = writer.appendRecord(new byte[1]);
+    runMillis(8_000);
+    queries.release();
+
+    assertThat(readTimestampMillis(waitForResult(append)) - acceptedMillis)
+        .isBetween(-1_100L, 1_100L);
+  }
+
+  @RepeatedTest(2)
+  void writerCorrectsItsClocksOnASlowPath() {
+    startWriter();
+    network.setSendDelay(process.getHost(), Duration.ofMillis(700));
+    process.stepClock(Duration.ofDays(1).toNanos());
+
+    assertThat(measureErrorMillis()).isBetween(-1_800L, 1_800L);
+    process.shiftWallClock(Duration.ofDays(-2));
+    assertThat(measureErrorMillis()).isBetween(-1_800L, 1_800L);
+  }
+
+  @RepeatedTest(2)
+  void heldAppendCommitsWhileAZoneIsDownAndAnotherHasAWrongClock() {
+    startWriter();
+    getVoter(ZONE_A).getProcess().shiftWallClock(Duration.ofDays(1));
+    getVoter(ZONE_C).getProcess().pause();
+    suspendProcess(Duration.ofSeconds(3));
+
+    assertAppendHasCurrentTime();
+  }
+
+  @RepeatedTest(2)
+  void refusedWriterEndsItsHeldAppend() {
+    startWriter();
+    rights = (_, _) -> false;
+    process.stepClock(Duration.ofDays(1).toNanos());
+    CompletableFuture<Long> append = writer.appendRecord(new byte[1]);
+    runMillis(500);
+
+    assertThat(append).isCompletedExceptionally();
+    assertThat(waitForResult(writer.waitForTermination()))
+        .isInstanceOf(RequestRefusedException.class);
+  }
+
+  @RepeatedTest(2)
+  void importOfAJumpedClocksTimeIsLimitedToTheClustersTime() {
+    startWriter();
+    process.stepClock(Duration.ofDays(1).toNanos());
+    long sequence = waitForResult(writer.importRecord(new byte[1], process.getWallClockMillis()));
+
+    assertThat(readTimestampMillis(sequence) - getTrueMillis()).isBetween(0L, 3_100L);
+  }
+
+  @RepeatedTest(2)
+  void heldImportKeepsItsTimestamp() {
+    startWriter();
+    runMillis(5_000);
+    long importedMillis = getTrueMillis() - 2_000;
+    suspendProcess(Duration.ofSeconds(3));
+    long sequence = waitForResult(writer.importRecord(new byte[1], importedMillis));
+
+    assertThat(readTimestampMillis(sequence)).isEqualTo(importedMillis);
+  }
+
+  /** A limit of the fault model: the process has no sign of this fault. */
+  @RepeatedTest(1)
+  void unnoticedStopOfBothClocksIsCorrectedWithinAMinute() {
+    startWriter();
+    process.pause();
+    runMillis(3_000);
+    process.stepClock(Duration.ofSeconds(-3).toNanos());
+    process.resume();
+
+    assertThat(measureErrorMillis()).isBetween(-3_100L, 0L);
+    runMillis(60_000);
+    assertAppendHasCurrentTime();
+  }
+
+  @RepeatedTest(2)
   void appendAfterASuspensionHasTheCurrentTimeIfTheNodesAnswerLate() {
     startWriter();
-    Runnable stopDropping = dropMessages(matchType(MessageType.GET_STATUS));
+    Runnable stopDropping = dropMessages(matchTimeRequests());
     suspendProcess(Duration.ofSeconds(3));
     runMillis(2_500);
     stopDropping.run();
@@ -227,7 +315,7 @@ class RunningClockScenarioTest extends DirectClientScenario {
     startWriter();
     writer.close();
     runMillis(500);
-    dropMessages(matchType(MessageType.GET_STATUS));
+    dropMessages(matchTimeRequests());
     process.shiftWallClock(Duration.ofHours(1));
     runMillis(5_000);
 
@@ -240,6 +328,11 @@ class RunningClockScenarioTest extends DirectClientScenario {
 
   /** Runs {@code clockFault} while the open waits for its requests of {@code delayedType}. */
   private void openSecondLog(MessageType delayedType, Runnable clockFault) {
+    writer = waitForResult(startSecondOpen(delayedType, clockFault));
+  }
+
+  private CompletableFuture<LogWriter> startSecondOpen(
+      MessageType delayedType, Runnable clockFault) {
     runMillis(500);
     HeldMessages requests = holdMessages(matchType(delayedType));
     CompletableFuture<LogWriter> open = client.openWriter("second");
@@ -248,7 +341,7 @@ class RunningClockScenarioTest extends DirectClientScenario {
     runMillis(300);
     assertThat(open).isNotDone();
     requests.release();
-    writer = waitForResult(open);
+    return open;
   }
 
   private void startWriter() {
@@ -277,11 +370,18 @@ class RunningClockScenarioTest extends DirectClientScenario {
   }
 
   private long measureErrorMillis() {
-    long nowMillis = scheduler.getWallClockNanos() / 1_000_000;
-    long sequence = waitForResult(writer.appendRecord(new byte[1]));
+    long nowMillis = getTrueMillis();
+    return readTimestampMillis(waitForResult(writer.appendRecord(new byte[1]))) - nowMillis;
+  }
+
+  private long getTrueMillis() {
+    return scheduler.getWallClockNanos() / 1_000_000;
+  }
+
+  private long readTimestampMillis(long sequence) {
     var records =
         waitForResult(
             client.openReader(writer.getName()).readRecords(sequence, sequence + 1, 1000));
-    return records.getFirst().timestampMillis() - nowMillis;
+    return records.getFirst().timestampMillis();
   }
 }

@@ -243,6 +243,11 @@ abstract class Scenario {
     return delivery -> delivery.getProtocolType() == type;
   }
 
+  /** R28: the requests for the time at every feature level, and the other status requests. */
+  static Predicate<Delivery> matchTimeRequests() {
+    return matchType(MessageType.GET_TIME).or(matchType(MessageType.GET_STATUS));
+  }
+
   static Predicate<Delivery> matchSender(SimulatedClient client) {
     return delivery -> delivery.sender() == client.getProcess();
   }

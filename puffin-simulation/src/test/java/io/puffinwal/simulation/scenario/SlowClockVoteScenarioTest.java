@@ -9,6 +9,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.NodeTime;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.Network;
@@ -36,7 +37,7 @@ class SlowClockVoteScenarioTest extends DirectClientScenario {
     assertHasCurrentTime(startWriterClient(Duration.ZERO, Duration.ofHours(1)));
   }
 
-  /** Zone A's clock is 5 minutes ahead, and zone C's status responses take {@code delay}. */
+  /** Zone A's clock is 5 minutes ahead, and zone C's responses with a time take {@code delay}. */
   private PuffinClient startWriterClient(Duration clockShift, Duration delay) {
     startCluster(1);
     scheduler.skipWallClockTime(Duration.ofDays(1));
@@ -64,7 +65,9 @@ class SlowClockVoteScenarioTest extends DirectClientScenario {
         .isBetween(-3_000L, 3_000L);
   }
 
-  /** Delays only the status responses of zone C, so that its voter stays responsive to pings. */
+  /**
+   * Delays only the responses with the time of zone C, so that its voter stays responsive to pings.
+   */
   private Network createDelayingEndpoint(SimulatedProcess process, Duration delay) {
     Network endpoint = network.createEndpoint(process);
     String slowAddress = getVoter(ZONE_C).getAddress();
@@ -82,7 +85,7 @@ class SlowClockVoteScenarioTest extends DirectClientScenario {
       implements ConnectionListener {
     @Override
     public void handleMessage(long requestId, Message message) {
-      if (message instanceof StatusResponse) {
+      if (message instanceof StatusResponse || message instanceof NodeTime) {
         ByteBuf frame = Unpooled.buffer();
         Frames.writeFrame(frame, requestId, message);
         process.schedule(delay.toNanos(), () -> Frames.readFrame(frame, delegate::handleMessage));

@@ -48,7 +48,7 @@ class TimestampAccuracyScenarioTest extends DirectClientScenario {
       owner.getProcess().shiftWallClock(Duration.ofSeconds(seconds));
       PuffinClient client = connectClient(owner.getProcess());
       waitForResult(client.openWriter("first" + seconds));
-      dropMessages(matchSender(owner).and(matchType(MessageType.GET_STATUS)));
+      dropMessages(matchSender(owner).and(matchTimeRequests()));
       Runnable heal = disconnect(owner, ZONE_B, ZONE_C);
       CompletableFuture<LogWriter> open = client.openWriter("log" + seconds);
       runMillis(6_000);
@@ -76,6 +76,7 @@ class TimestampAccuracyScenarioTest extends DirectClientScenario {
   @RepeatedTest(2)
   void rollIgnoresTheTimestampsOfUnsentRecords() {
     startCluster(1);
+    scheduler.skipWallClockTime(Duration.ofDays(1));
     SimulatedClient owner = startClient();
     LogWriter writer = waitForResult(connectClient(owner.getProcess()).openWriter("log"));
     var first = writer.importRecord(PAYLOAD, 1000);
@@ -94,6 +95,7 @@ class TimestampAccuracyScenarioTest extends DirectClientScenario {
   @RepeatedTest(2)
   void recoveryIgnoresTheTimestampsOfADiscardedTail() {
     startCluster(1);
+    scheduler.skipWallClockTime(Duration.ofDays(1));
     SimulatedClient owner = startClient();
     LogWriter writer = waitForResult(connectClient(owner.getProcess()).openWriter("log"));
     waitForResult(writer.importRecord(PAYLOAD, 1000));
@@ -113,6 +115,7 @@ class TimestampAccuracyScenarioTest extends DirectClientScenario {
   void importKeepsItsTimestampsAfterTwoInterruptions(RepetitionInfo repetition) {
     int committedCount = repetition.getCurrentRepetition() % 2;
     startCluster(1);
+    scheduler.skipWallClockTime(Duration.ofDays(1));
     SimulatedClient first = startClient();
     LogWriter writer = waitForResult(connectImporter(first).openWriter("log"));
     if (committedCount > 0) {

@@ -125,21 +125,18 @@ class TimestampScenarioTest extends Scenario {
     assertThat(replayLog()).isEqualTo(1);
   }
 
-  /** The monotonic clock of the owner steps, so its timestamps are ahead of every wall clock. */
+  /** All wall clocks step forward and back, so the last timestamps are ahead of them. */
   private long commitLeadingRecord() {
     startCluster(2);
     owner = openWriter();
     commitRecords(owner, 2);
-    // The nodes' answers would correct the owner's clock.
-    Runnable resumeQueries =
-        dropMessages(matchSender(owner.getClient()).and(matchType(MessageType.GET_STATUS)));
-    owner.getClient().getProcess().stepClock(Duration.ofMillis(LEAD_MILLIS).toNanos());
+    scheduler.skipWallClockTime(Duration.ofMillis(LEAD_MILLIS));
     runMillis(1_000);
     commitRecords(owner, 1);
     runMillis(5);
     long timestampMillis = commitRecords(owner, 1).getFirst().getTimestampMillis();
     assertThat(timestampMillis).isGreaterThan(LEAD_MILLIS);
-    resumeQueries.run();
+    scheduler.skipWallClockTime(Duration.ofMillis(-LEAD_MILLIS));
     return timestampMillis;
   }
 

@@ -10,6 +10,7 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.QueueFullException;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
+import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.OutcomeBacklog;
@@ -26,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
@@ -49,8 +51,13 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   /** A log with more bytes in flight uses the bulk connections. */
   private static final int MAX_LIVE_BYTES = 256 << 10;
 
-  /** Nodes report whole seconds, so a smaller difference can be an error of the estimate. */
-  private static final long MAX_CLOCK_ERROR_MILLIS = 1000;
+  /**
+   * R28: how far an imported timestamp may exceed the cluster's time, as the error of two clocks.
+   */
+  private static final long MAX_IMPORT_LEAD_MILLIS = 2000;
+
+  /** The header and the timestamp. */
+  private static final int RECORD_OVERHEAD_BYTES = RecordBatch.RECORD_HEADER_BYTES + Long.BYTES;
 
   private static final long NO_HOLD = Long.MAX_VALUE;
 
@@ -59,12 +66,8 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   private final AppendContext context;
   private final CommitQueue commits;
 
-  // Set before the queue is shared. A LogClock object would cost each append a cache miss.
-  private boolean hasTimestamps;
-  private long clockStartNanos;
-
-  /** The Unix time at which the {@link SteadyClock} showed {@link #clockStartNanos}. */
-  private volatile long clockStartMillis;
+  /** R28: only an imported record precedes the opening of its epoch. */
+  private final long openingMillis;
 
   private final int maxInFlightCount;
   private final int maxPendingCount;
@@ -72,8 +75,8 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   // Guarded by this.
   private final PendingAppendList backlog = new PendingAppendList();
   private long acceptedEnd;
-  private long lastTimestampMillis = PendingAppend.NO_TIMESTAMP;
-  private long sentTimestampMillis = PendingAppend.NO_TIMESTAMP;
+  private long lastTimestampMillis;
+  private long sentTimestampMillis;
   private long acceptedPayloadBytes;
   private int backlogCount;
   private long backlogPayloadBytes;
@@ -91,9 +94,6 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   /** R28: the first sequence that waits for the nodes' time, or NO_HOLD. Guarded by this. */
   private long heldStart = NO_HOLD;
 
-  /** The value of {@link #clockStartMillis} at {@link #heldStart}. Guarded by this. */
-  private long heldClockStartMillis;
-
   /** Only the event loop writes it, so the loop reads it without the lock. */
   private QueueListener listener = () -> {};
 
@@ -106,8 +106,15 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   /** Used only on the event loop. */
   private @Nullable Set<CapacityWaiter> capacityWaiters;
 
-  AppendQueue(AppendContext context, LogName name, long startSequence) {
+  AppendQueue(
+      AppendContext context,
+      LogName name,
+      long startSequence,
+      long minTimestampMillis,
+      long openingMillis) {
     this.context = context;
+    this.openingMillis = openingMillis;
+    lastTimestampMillis = minTimestampMillis;
     ClientSettings settings = context.cluster().getSettings();
     maxPendingCount = settings.maxPendingAppendsPerLog();
     maxInFlightCount = Math.min(maxPendingCount, settings.maxInFlightAppendsPerLog());
@@ -122,91 +129,81 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     acceptedEnd = startSequence;
   }
 
-  /** R28: gives all records timestamps from {@code minMillis} on. Precedes the first append. */
-  public synchronized void enableTimestamps(LogClock clock, long minMillis) {
-    hasTimestamps = true;
-    clockStartMillis = clock.startMillis();
-    clockStartNanos = clock.startNanos();
-    lastTimestampMillis = minMillis;
-    commits.timestampBytes = Long.BYTES;
-  }
-
-  /** R28: adopts the time of {@code clock}, a current estimate, if it differs too much. */
-  public void correctClock(LogClock clock) {
-    long timeMillis = computeTimeMillis(clock.startNanos());
-    if (Math.abs(clock.startMillis() - timeMillis) > MAX_CLOCK_ERROR_MILLIS) {
-      clockStartMillis = clock.startMillis() - computeElapsedMillis(clock.startNanos());
-    }
-  }
-
   /** Implements {@link LogWriter#appendRecord} for valid arguments. Thread-safe. */
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
-    long loopNanos = context.cluster().getLoop().getNanoTime();
-    if (hasTimestamps && context.clock().isUnconfirmed(loopNanos)) {
-      holdAppends();
-    }
-    long timeMillis = computeTimeMillis(context.clock().convertTime(loopNanos));
-    return appendRecord(buffer, offset, length, timeMillis, callback);
+    return appendRecord(buffer, offset, length, PendingAppend.NOT_IMPORTED, callback);
   }
 
-  /** R28: keeps further appends in the backlog until {@link #releaseHeldAppends}. */
-  private synchronized void holdAppends() {
-    directFrames = null;
-    if (heldStart == NO_HOLD) {
-      heldStart = acceptedEnd;
-      heldClockStartMillis = clockStartMillis;
-      context.clock().recordHeldAppends();
+  /** Implements {@link LogWriter#importRecord} for a valid payload. Thread-safe. */
+  public void importRecord(byte[] payload, long timestampMillis, AppendCallback callback) {
+    long clusterMillis = context.clock().computeLatestMillis();
+    if (timestampMillis > clusterMillis + MAX_IMPORT_LEAD_MILLIS) {
+      throw new IllegalArgumentException(
+          "Timestamp is beyond the cluster's time, and every later record would repeat it: log=%s timestampMillis=%d clusterTimeMillis=%d. Pass a past Unix time in milliseconds."
+              .formatted(getName(), timestampMillis, clusterMillis));
     }
+    appendRecord(payload, 0, payload.length, Math.max(0, timestampMillis), callback);
   }
 
   /**
-   * R28: adds the clock's correction to the timestamps of the held appends, and sends them. No
-   * timestamp decreases, because a metadata entry may already depend on it as a bound.
+   * R28: returns the timestamp of the next record. While the clock is unconfirmed, the record is
+   * held in the backlog with its predecessor's timestamp, which its release can only raise.
    */
-  public void releaseHeldAppends() {
+  private long assignTimestamp(long clockMillis, long importedMillis) {
+    if (clockMillis == ClusterClock.UNCONFIRMED && heldStart == NO_HOLD) {
+      context.heldQueues().add(this);
+      heldStart = acceptedEnd;
+      directFrames = null;
+    }
+    return heldStart == NO_HOLD
+        ? computeTimestamp(clockMillis, importedMillis)
+        : lastTimestampMillis;
+  }
+
+  /** The limit applies to an import that a wrong, unconfirmed clock has admitted. */
+  private long computeTimestamp(long clockMillis, long importedMillis) {
+    return Math.max(
+        lastTimestampMillis,
+        importedMillis == PendingAppend.NOT_IMPORTED
+            ? Math.max(openingMillis, clockMillis)
+            : Math.min(importedMillis, clockMillis + MAX_IMPORT_LEAD_MILLIS));
+  }
+
+  /**
+   * R28: dates the held appends by their age at the confirmed {@code nowMillis}, and sends them.
+   */
+  void releaseHeldAppends(long nowMillis) {
     synchronized (this) {
-      if (heldStart == NO_HOLD) {
-        return;
-      }
-      long startSequence = Math.max(heldStart, getSentEnd());
-      heldStart = NO_HOLD;
-      long correctionMillis = clockStartMillis - heldClockStartMillis;
-      long nowMillis = computeTimeMillis(context.clock().getNanoTime());
+      long nowNanos = context.cluster().getLoop().getNanoTime();
       for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {
-        long timestampMillis = Math.min(nowMillis, append.timestampMillis + correctionMillis);
-        if (append.sequence >= startSequence && timestampMillis > append.timestampMillis) {
-          append.crc = computeCrcWithTimestamp(append, timestampMillis);
-          append.timestampMillis = timestampMillis;
-          lastTimestampMillis = Math.max(lastTimestampMillis, timestampMillis);
+        if (append.sequence >= heldStart) {
+          long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - append.acceptedNanos);
+          lastTimestampMillis =
+              computeTimestamp(nowMillis - Math.max(0, ageMillis), append.importedMillis);
+          append.crc = computeCrcWithTimestamp(append, lastTimestampMillis);
+          append.timestampMillis = lastTimestampMillis;
         }
       }
+      heldStart = NO_HOLD;
     }
     if (hasBacklog()) {
       listener.handleQueueChange();
     }
   }
 
-  private long computeTimeMillis(long steadyNanos) {
-    return clockStartMillis + computeElapsedMillis(steadyNanos);
-  }
-
-  private long computeElapsedMillis(long steadyNanos) {
-    return (steadyNanos - clockStartNanos) / LogClock.NANOS_PER_MILLI;
-  }
-
-  /** R28: the record gets the greater of {@code timeMillis} and its predecessor's. Thread-safe. */
-  public long appendRecord(
-      byte[] buffer, int offset, int length, long timeMillis, AppendCallback callback) {
+  private long appendRecord(
+      byte[] buffer, int offset, int length, long importedMillis, AppendCallback callback) {
+    long clockMillis = context.clock().findConfirmedMillis();
     CRC32C payloadCrc = new CRC32C();
     payloadCrc.update(buffer, offset, length);
     long sequence;
     synchronized (this) {
-      long timestampMillis =
-          hasTimestamps ? Math.max(lastTimestampMillis, timeMillis) : PendingAppend.NO_TIMESTAMP;
+      long timestampMillis = assignTimestamp(clockMillis, importedMillis);
       int crc = finishCrc(payloadCrc, timestampMillis);
       sequence = tryAddToFrame(buffer, offset, length, timestampMillis, crc, callback);
       if (sequence < 0) {
-        sequence = addToBacklog(buffer, offset, length, timestampMillis, crc, callback);
+        sequence =
+            addToBacklog(buffer, offset, length, timestampMillis, importedMillis, crc, callback);
       }
       lastTimestampMillis = timestampMillis;
       commits.offerSample(sequence);
@@ -344,13 +341,11 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     PendingAppend append = requireNonNull(backlog.getFirst());
     int expectedBytes = append.payloadBytes;
     int expectedCrc = append.crc;
-    boolean hasTimestamp = hasTimestamps;
     return record -> {
       CRC32C crc = new CRC32C();
       crc.update(record.payload());
-      long timestampMillis = hasTimestamp ? record.timestampMillis() : PendingAppend.NO_TIMESTAMP;
       return record.payload().length == expectedBytes
-          && finishCrc(crc, timestampMillis) == expectedCrc;
+          && finishCrc(crc, record.timestampMillis()) == expectedCrc;
     };
   }
 
@@ -549,7 +544,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   /** Returns true if the records in flight and those that may follow now are bulk traffic. */
   synchronized boolean exceedsLiveBytes() {
     long byteCount = getInFlightBytes();
-    if (byteCount + backlogPayloadBytes + (long) backlogCount * getRecordOverheadBytes()
+    if (byteCount + backlogPayloadBytes + (long) backlogCount * RECORD_OVERHEAD_BYTES
         <= MAX_LIVE_BYTES) {
       return false;
     }
@@ -582,7 +577,8 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     if (backlogCount > 0) {
       commits.observeNextCommit();
     } else {
-      directFrames = permitsDirect && stopCause == null && !isStorageFull ? frames : null;
+      boolean isAccepting = stopCause == null && !isStorageFull && heldStart == NO_HOLD;
+      directFrames = permitsDirect && isAccepting ? frames : null;
     }
     return (int) (getInFlightBytes() - previousInFlightBytes);
   }
@@ -601,7 +597,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     long windowEnd = Math.min(maxEnd, commits.getCommittedEnd() + maxInFlightCount);
     long byteCount = getInFlightBytes();
     for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {
-      byteCount += getRecordOverheadBytes() + append.payloadBytes;
+      byteCount += RECORD_OVERHEAD_BYTES + append.payloadBytes;
       if (append.sequence >= windowEnd || byteCount > Limits.MAX_TAIL_BYTES) {
         return append.sequence;
       }
@@ -610,10 +606,8 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   }
 
   private static int finishCrc(CRC32C crc, long timestampMillis) {
-    if (timestampMillis != PendingAppend.NO_TIMESTAMP) {
-      for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-        crc.update((int) (timestampMillis >>> shift));
-      }
+    for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      crc.update((int) (timestampMillis >>> shift));
     }
     return (int) crc.getValue();
   }
@@ -657,6 +651,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
       int offset,
       int length,
       long timestampMillis,
+      long importedMillis,
       int crc,
       AppendCallback callback) {
     if (stopCause != null) {
@@ -669,6 +664,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
       long nowNanos = context.cluster().getLoop().getNanoTime();
       PendingAppend append =
           new PendingAppend(acceptedEnd, length, timestampMillis, crc, payload, callback, nowNanos);
+      append.importedMillis = importedMillis;
       if (backlogCount == 0) {
         sentTimestampMillis = lastTimestampMillis;
         context.backlogListeners().add(listener);
@@ -700,10 +696,6 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
         : new QueueFullException(name, "maxPendingBytesPerIoThread", budget.getLimitBytes());
   }
 
-  private int getRecordOverheadBytes() {
-    return RecordBatch.RECORD_HEADER_BYTES + commits.timestampBytes;
-  }
-
   private long getFramedEnd() {
     return acceptedEnd - backlogCount;
   }
@@ -720,7 +712,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   private long getInFlightBytes() {
     long payloadBytes =
         acceptedPayloadBytes - backlogPayloadBytes - commits.getReleasedPayloadBytes();
-    return payloadBytes + (countPendingAppends() - backlogCount) * getRecordOverheadBytes();
+    return payloadBytes + (countPendingAppends() - backlogCount) * RECORD_OVERHEAD_BYTES;
   }
 
   boolean hasRecordsInFrames() {

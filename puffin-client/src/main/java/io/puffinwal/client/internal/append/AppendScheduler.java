@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.append;
 
+import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Watcher;
@@ -41,7 +42,8 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   /** The active streams that may have something to send at the next flush. */
   private final Set<AppendStream> flushedStreams = new LinkedHashSet<>();
 
-  public AppendScheduler(ClusterView cluster, Placement placement, DelayEstimator delays) {
+  public AppendScheduler(
+      ClusterView cluster, Placement placement, DelayEstimator delays, ClusterClock clock) {
     this.cluster = cluster;
     trigger =
         new FlushTrigger(cluster.getLoop(), delays::getMeanRoundTripNanos, this::flushStreams);
@@ -54,7 +56,8 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
             budget,
             new SendBudget(budget),
             trigger,
-            new SteadyClock(cluster.getLoop()),
+            clock,
+            new ConcurrentLinkedQueue<>(),
             new ConcurrentLinkedQueue<>());
     cluster.addWatcher(this);
     failedLinks = new FailedLinkReporter(cluster, streamById.values());
@@ -67,13 +70,26 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     return context.budget();
   }
 
-  public SteadyClock getClock() {
-    return context.clock();
+  /**
+   * Returns the queue of a writer whose first append gets {@code startSequence}.
+   *
+   * @param minTimestampMillis R28: the least timestamp of any record
+   * @param openingMillis the least timestamp of a record that is not imported
+   */
+  public AppendQueue createQueue(
+      LogName name, long startSequence, long minTimestampMillis, long openingMillis) {
+    return new AppendQueue(context, name, startSequence, minTimestampMillis, openingMillis);
   }
 
-  /** Returns the queue of a writer whose first append gets {@code startSequence}. */
-  public AppendQueue createQueue(LogName name, long startSequence) {
-    return new AppendQueue(context, name, startSequence);
+  /** R28: dates and sends the held appends, as long as the clock is confirmed. */
+  public void releaseHeldAppends() {
+    while (!context.heldQueues().isEmpty()) {
+      long nowMillis = context.clock().findConfirmedMillis();
+      if (nowMillis == ClusterClock.UNCONFIRMED) {
+        return;
+      }
+      context.heldQueues().remove().releaseHeldAppends(nowMillis);
+    }
   }
 
   /** Starts to send the segment's queue. The queue's earlier appenders must be closed. */

@@ -38,9 +38,6 @@ final class CommitQueue {
   private record CommitWaiter(
       long endSequence, long ordinal, Consumer<@Nullable PuffinException> callback) {}
 
-  /** The size of the timestamp after each payload, or 0. */
-  int timestampBytes;
-
   private final EventLoop loop;
   private final LogName name;
   private final MemoryBudget budget;

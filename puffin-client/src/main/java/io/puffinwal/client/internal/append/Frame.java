@@ -231,11 +231,8 @@ final class Frame {
     int count = recordCount;
     long index = recordSequence - source.getSegmentStart();
     int payloadOffset = offsets[count] + RecordBatch.RECORD_HEADER_BYTES;
-    int storedBytes = length;
-    if (timestampMillis != PendingAppend.NO_TIMESTAMP) {
-      view.putLong(payloadOffset + length, timestampMillis);
-      storedBytes += Long.BYTES;
-    }
+    int storedBytes = length + Long.BYTES;
+    view.putLong(payloadOffset + length, timestampMillis);
     view.putInt(offsets[count], storedBytes);
     view.putInt(offsets[count] + 4, crc ^ RecordBatch.hashIdentity(source.getSegmentHash(), index));
     view.put(payloadOffset, payload, offset, length);
@@ -416,10 +413,7 @@ final class Frame {
     int crc =
         view.getInt(offsets[index] + 4)
             ^ RecordBatch.hashIdentity(queue.getSegmentHash(), indexes[index]);
-    long timestampMillis =
-        queues[index].timestampBytes == 0
-            ? PendingAppend.NO_TIMESTAMP
-            : view.getLong(offsets[index + 1] - Long.BYTES);
+    long timestampMillis = view.getLong(offsets[index + 1] - Long.BYTES);
     queue.addReturned(
         new PendingAppend(
             sequences[index],
@@ -435,9 +429,6 @@ final class Frame {
   }
 
   private int getPayloadBytes(int index) {
-    return offsets[index + 1]
-        - offsets[index]
-        - RecordBatch.RECORD_HEADER_BYTES
-        - queues[index].timestampBytes;
+    return offsets[index + 1] - offsets[index] - RecordBatch.RECORD_HEADER_BYTES - Long.BYTES;
   }
 }

@@ -5,14 +5,16 @@ import org.jspecify.annotations.Nullable;
 
 /** An accepted append whose payload is on the heap: not sent yet, or returned from its frame. */
 final class PendingAppend {
-  /** The timestamp of the records of a segment without timestamps. */
-  static final long NO_TIMESTAMP = -1;
+  static final long NOT_IMPORTED = Long.MIN_VALUE;
 
   final long sequence;
   final int payloadBytes;
 
-  /** The timestamp, or {@link #NO_TIMESTAMP}. Only a held append's can change. */
+  /** Changes only when a held append is released. */
   long timestampMillis;
+
+  /** The timestamp that {@code importRecord} has requested, or {@link #NOT_IMPORTED}. */
+  long importedMillis = NOT_IMPORTED;
 
   /** The CRC32C of the application's payload and the timestamp. The payload is read only once. */
   int crc;

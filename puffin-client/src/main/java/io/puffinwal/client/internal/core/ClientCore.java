@@ -14,6 +14,7 @@ import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.AppendTimings;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.Counters;
@@ -67,6 +68,7 @@ public class ClientCore implements PuffinClient {
   private final ShardPool pool;
   private final ShardPool readerPool;
   private final SharedReadState sharedReads;
+  private final ClusterClock clock;
   private final int writerLoopCount;
   private final AtomicBoolean hasWarnedOfMissingZone = new AtomicBoolean();
 
@@ -91,6 +93,7 @@ public class ClientCore implements PuffinClient {
             this::createReader,
             new ConcurrentHashMap<>(),
             new UnknownAppendTable());
+    clock = new ClusterClock(writerTransports.get(0).loop());
     writerLoopCount = writerTransports.size();
     pool = new ShardPool(writerTransports, initialCount, settings, this::startShard);
     readerPool = new ShardPool(readerTransports, initialCount, settings, this::startShard);
@@ -265,6 +268,7 @@ public class ClientCore implements PuffinClient {
         settings,
         clusterId,
         sharedReads,
+        clock,
         writerShards.isEmpty() ? null : writerShards.get(0).cluster());
   }
 

@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.core;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
@@ -35,11 +36,12 @@ record ClientShard(
       ClientSettings settings,
       AtomicReference<UUID> clusterId,
       SharedReadState sharedReads,
+      ClusterClock clock,
       @Nullable ClusterView sibling) {
     CallDispatcher dispatcher = new CallDispatcher(loop);
     ClusterView cluster = new ClusterView(loop, network, settings, clusterId, sharedReads.window());
     ReadService reads = new ReadService(cluster, sharedReads);
-    WriteService writes = new WriteService(cluster, dispatcher, reads);
+    WriteService writes = new WriteService(cluster, dispatcher, reads, clock);
     cluster.addWatcher(dispatcher);
     dispatcher.tryExecute(() -> cluster.start(sibling));
     return new ClientShard(dispatcher, cluster, reads, writes, new AtomicInteger());

@@ -1,10 +1,9 @@
 package io.puffinwal.client.internal.writer;
 
-import static java.util.Objects.requireNonNull;
-
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.PuffinException;
-import io.puffinwal.client.internal.append.LogClock;
+import io.puffinwal.client.internal.clock.ClockQuery;
+import io.puffinwal.client.internal.clock.ClockReading;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.consumer.ConsumerReset;
@@ -18,8 +17,6 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.cluster.Release;
-import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
@@ -144,7 +141,7 @@ final class LogOpener {
    */
   private final class Attempt extends QuorumCall<StatusResponse> {
     private final long epoch;
-    private final long startNanos;
+    private final ClockReading startTime;
     private final TailSettlement tail;
     private long tombstoneGeneration;
 
@@ -155,7 +152,6 @@ final class LogOpener {
     private MetadataEntry donorEntry = MetadataEntry.NONE;
 
     private long continuityLossCount;
-    private @Nullable LogClock clock;
 
     Attempt(long epoch) {
       super(
@@ -164,7 +160,7 @@ final class LogOpener {
           metadataLogId.partition(),
           StatusResponse.class);
       this.epoch = epoch;
-      startNanos = cluster.getLoop().getNanoTime();
+      startTime = context.clockMonitor().getClock().readLocalClocks();
       tail = new TailSettlement(cluster, scope, metadataLogId, epoch, ownerId);
       tombstoneGeneration = cluster.getState().tombstoneGeneration();
     }
@@ -191,13 +187,13 @@ final class LogOpener {
         votes.removeIf(vote -> vote.result() != Result.OK);
         grants = votes;
         tombstoneGeneration = StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes);
-        ReferenceClock.findEpochClock(
-            context,
-            scope,
-            new GetStatus(metadataLogId, tombstoneGeneration),
-            startNanos,
-            grants,
-            this::handleGrantedEpoch);
+        context
+            .clockMonitor()
+            .waitForTime(
+                new ClockQuery.Target(scope, metadataLogId, route),
+                startTime,
+                grants,
+                this::handleGrantedEpoch);
       } else if (!canRetryAbove(promise) || (promise > epoch && hasLostRace(votes))) {
         if (votes.stream().anyMatch(vote -> vote.result() != Result.OK)) {
           scope.fail(new FencedException(metadataLogId.name().toString(), epoch, promise));
@@ -250,17 +246,15 @@ final class LogOpener {
       return decodedEntry;
     }
 
-    private void handleGrantedEpoch(LogClock epochClock) {
-      clock = epochClock;
+    private void handleGrantedEpoch(long nowMillis) {
       MetadataEntry entry = decodeEntry(StatusCall.selectDonor(grants));
       if (entry == null) {
         return;
       }
       donorEntry = entry;
-      long minEpoch = restoredEpochs.computeMinEpoch(entry, epochClock.startMillis());
+      long minEpoch = restoredEpochs.computeMinEpoch(entry, nowMillis);
       if (epoch >= minEpoch) {
-        settleOpenSegment(
-            new Opening(epochClock.startMillis(), grants.get(0).response().principal()));
+        settleOpenSegment(new Opening(nowMillis, grants.get(0).response().principal()));
       } else if (requestedEpoch == ANY_EPOCH) {
         abandonFor(minEpoch - 1);
       } else {
@@ -309,23 +303,14 @@ final class LogOpener {
       Segment segment = previous.findOpenSegment();
       long startSequence = segment == null ? previous.truncationPoint() : segment.startSequence();
       int partition = context.placement().choosePartition(metadataLogId);
-      // The entry may be from an opener that knew a later cluster state.
-      boolean hasTimestamps =
-          previous.opening().isKnown()
-              || cluster.getState().featureLevel() >= Release.TIMESTAMP_FEATURE_LEVEL;
       MetadataEntry next =
           cleaner
-              .removeDeleted(previous)
+              .removeDeleted(FutureTimestamps.limitBound(metadataLogId.name(), previous, opening))
               .confirmTruncation(
                   segment == null ? 0 : segment.getTruncationPoint(end.truncationIndex()))
               .raiseTimestamp(segment == null ? 0 : tail.getMaxTimestampMillis())
               .startEpoch(
-                  epoch,
-                  ownerId,
-                  startSequence + end.end(),
-                  end.epoch(),
-                  partition,
-                  hasTimestamps ? opening : Opening.UNKNOWN)
+                  epoch, ownerId, startSequence + end.end(), end.epoch(), partition, opening)
               .expireOutcomes(
                   Instant.ofEpochMilli(opening.timeMillis()),
                   cluster.getSettings().outcomeRetention());
@@ -377,7 +362,6 @@ final class LogOpener {
                       entry,
                       position,
                       tombstoneGeneration,
-                      requireNonNull(clock),
                       floorMillis,
                       continuityLossCount)));
     }

@@ -1,6 +1,5 @@
 package io.puffinwal.client.internal.writer;
 
-import io.puffinwal.client.internal.append.LogClock;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
@@ -15,6 +14,5 @@ record OpenedLog(
     MetadataEntry entry,
     Position position,
     long confirmedTombstoneGeneration,
-    LogClock clock,
     long timestampFloorMillis,
     long continuityLossCount) {}

@@ -8,6 +8,8 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.append.AppendQueue;
 import io.puffinwal.client.internal.append.OpenSegment;
 import io.puffinwal.client.internal.append.SegmentAppender;
+import io.puffinwal.client.internal.clock.ClockMonitor;
+import io.puffinwal.client.internal.clock.ClockQuery;
 import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.ClusterView;
@@ -42,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * any state -&gt; terminated (closed, deleted or refused)
  * </pre>
  */
-final class OwnedLog implements CallDispatcher.PendingCall {
+final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUser {
   private static final Logger LOG = LoggerFactory.getLogger(OwnedLog.class);
 
   /** Optional rolls must not grow the entry of a log that is never truncated without bound. */
@@ -112,10 +114,14 @@ final class OwnedLog implements CallDispatcher.PendingCall {
     metadataLogId = log.metadataLogId();
     name = metadataLogId.name();
     epoch = log.entry().epoch();
-    queue = context.scheduler().createQueue(name, log.entry().epochStartSequence());
-    if (log.entry().opening().isKnown()) {
-      queue.enableTimestamps(log.clock(), log.timestampFloorMillis());
-    }
+    queue =
+        context
+            .scheduler()
+            .createQueue(
+                name,
+                log.entry().epochStartSequence(),
+                log.timestampFloorMillis(),
+                log.entry().opening().timeMillis());
     lease =
         new TombstoneGenerationLease(
             cluster,
@@ -164,6 +170,13 @@ final class OwnedLog implements CallDispatcher.PendingCall {
   /** Thread-safe once the writer has terminated. */
   boolean hasClone() {
     return hasClone;
+  }
+
+  /** R28: held appends wait only for the connections on which they would commit. */
+  @Override
+  public ClockQuery.Target getClockTarget() {
+    return new ClockQuery.Target(
+        scope, metadataLogId, cluster.getAppendRoute(appender.getPartition()));
   }
 
   private void scheduleCleanup() {

@@ -4,6 +4,8 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.append.AppendScheduler;
 import io.puffinwal.client.internal.append.MemoryBudget;
+import io.puffinwal.client.internal.clock.ClockMonitor;
+import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
@@ -57,7 +59,8 @@ public final class WriteService implements Watcher {
   private long lastCheckTick;
   private int checksPerTick;
 
-  public WriteService(ClusterView cluster, CallDispatcher dispatcher, ReadService reads) {
+  public WriteService(
+      ClusterView cluster, CallDispatcher dispatcher, ReadService reads, ClusterClock clock) {
     this.cluster = cluster;
     this.dispatcher = dispatcher;
     DelayEstimator delays = new DelayEstimator(cluster);
@@ -68,7 +71,9 @@ public final class WriteService implements Watcher {
           case HASH -> new HashPlacement(cluster);
           case AFFINITY -> new AffinityPlacement(cluster, delays);
         };
-    scheduler = new AppendScheduler(cluster, placement, delays);
+    scheduler = new AppendScheduler(cluster, placement, delays, clock);
+    ClockMonitor clockMonitor =
+        new ClockMonitor(cluster, clock, logs, scheduler::releaseHeldAppends);
     budget = scheduler.getBudget();
     AdmissionQueue memoryWaiters = new AdmissionQueue(dispatcher, budget);
     context =
@@ -83,10 +88,10 @@ public final class WriteService implements Watcher {
             new HashSet<>(),
             new OperationQueue(cluster.getLoop(), openPermits),
             new HashSet<>(),
-            new ReferenceClock(scheduler.getClock()));
+            clockMonitor);
     cluster.setSlowLogsHandler(new SlowLogReporter(cluster.getLoop(), logs)::handleRequest);
     cluster.addWatcher(memoryWaiters);
-    cluster.addWatcher(new ClockCorrector(context, logs));
+    cluster.addWatcher(clockMonitor);
     cluster.addWatcher(this);
   }
 
@@ -110,8 +115,6 @@ public final class WriteService implements Watcher {
         opened -> {
           operation.end();
           OwnedLog log = new OwnedLog(context, opened, this::removeLog);
-          // R28: a correction between the grants and now has reached only the open logs.
-          log.getQueue().correctClock(context.referenceClock().selectLatestClock(opened.clock()));
           dispatcher.registerCall(log);
           logs.add(log);
           cluster.getCounters().add(Counters.Name.OPENED_WRITERS, 1);

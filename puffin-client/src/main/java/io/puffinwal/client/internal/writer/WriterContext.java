@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.internal.append.AppendScheduler;
+import io.puffinwal.client.internal.clock.ClockMonitor;
 import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.OperationQueue;
@@ -22,4 +23,4 @@ record WriterContext(
     Set<Scope> rollingScopes,
     OperationQueue recoveries,
     Set<Scope> recoveryAttempts,
-    ReferenceClock referenceClock) {}
+    ClockMonitor clockMonitor) {}

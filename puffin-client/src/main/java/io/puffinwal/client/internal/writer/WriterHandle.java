@@ -131,14 +131,9 @@ public final class WriterHandle implements LogWriter {
   @Override
   public CompletableFuture<Long> importRecord(byte[] payload, long timestampMillis) {
     checkPayloadBytes(payload.length);
-    if (timestampMillis > 0 && !openedEntry.opening().isKnown()) {
-      throw new IllegalStateException(
-          "Writer was opened at a feature level without timestamps: log=%s. Run 'puffin cluster raise-level', and open the log again."
-              .formatted(name));
-    }
     AppendFuture future = new AppendFuture();
     try {
-      queue.appendRecord(payload, 0, payload.length, timestampMillis, future);
+      queue.importRecord(payload, timestampMillis, future);
     } catch (AppendRejectedException e) {
       future.completeExceptionally(e);
     } catch (BackpressureException e) {
