@@ -5,11 +5,12 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.placement.DelayEstimator;
 import io.puffinwal.client.internal.placement.Placement;
 import java.util.Queue;
+import java.util.function.LongConsumer;
 
 /**
  * What the append paths of one event loop's logs share.
  *
- * @param heldQueues R28: filled by any thread with the queues that wait for the cluster's time
+ * @param timeListeners R28: filled by any thread, and called once with a confirmed Unix time
  * @param backlogListeners filled by any thread, and run by the next flush
  */
 record AppendContext(
@@ -20,5 +21,5 @@ record AppendContext(
     SendBudget sendBudget,
     FlushTrigger trigger,
     ClusterClock clock,
-    Queue<AppendQueue> heldQueues,
+    Queue<LongConsumer> timeListeners,
     Queue<QueueListener> backlogListeners) {}

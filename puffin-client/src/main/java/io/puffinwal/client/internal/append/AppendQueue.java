@@ -151,7 +151,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
    */
   private long assignTimestamp(long clockMillis, long importedMillis) {
     if (clockMillis == ClusterClock.UNCONFIRMED && heldStart == NO_HOLD) {
-      context.heldQueues().add(this);
+      context.timeListeners().add(this::releaseHeldAppends);
       heldStart = acceptedEnd;
       directFrames = null;
     }
@@ -172,7 +172,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   /**
    * R28: dates the held appends by their age at the confirmed {@code nowMillis}, and sends them.
    */
-  void releaseHeldAppends(long nowMillis) {
+  private void releaseHeldAppends(long nowMillis) {
     synchronized (this) {
       long nowNanos = context.cluster().getLoop().getNanoTime();
       for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {

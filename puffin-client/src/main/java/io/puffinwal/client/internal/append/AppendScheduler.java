@@ -83,12 +83,12 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   /** R28: dates and sends the held appends, as long as the clock is confirmed. */
   public void releaseHeldAppends() {
-    while (!context.heldQueues().isEmpty()) {
+    while (!context.timeListeners().isEmpty()) {
       long nowMillis = context.clock().findConfirmedMillis();
       if (nowMillis == ClusterClock.UNCONFIRMED) {
         return;
       }
-      context.heldQueues().remove().releaseHeldAppends(nowMillis);
+      context.timeListeners().remove().accept(nowMillis);
     }
   }
 
