@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -70,8 +71,10 @@ class PuffinCommandTest {
       delimiter = '|',
       value = {
         "zone: a | 0 | is valid: nodeId=a1",
+        "zone: a | 0 | warning: The node has TLS, but anyone who reaches ZooKeeper",
+        "zookeeper.tls: {keyStoreFile: puffin-node-a1.pem, trustStoreFile: ca.crt} | 2 | serves both",
         "storage.cacheSize: 900TiB | 2 | Not enough memory",
-        "zone: [a] | 2 | node.yaml:7: zone",
+        "zone: [a] | 2 | node.yaml:8: zone",
         "advertisedAddress: localhost:7400 | 2 | does not name host=localhost",
         "zookeeper.secretFile: absent | 2 | Cannot read ZooKeeper secret file",
         "zookeeper.secretFile: huge | 2 | huge is too large",
@@ -89,6 +92,7 @@ class PuffinCommandTest {
         nodeId: a1
         storage: {directory: data, capacity: 1GiB, allowVolatile: true}
         zookeeper.connectString: 127.0.0.1:2181
+        allowPlaintext: true
         tls.certificateFile: puffin-node-a1.pem
         tls.privateKeyFile: puffin-node-a1.pem
         tls.trustedCertificatesFile: ca.crt
@@ -98,6 +102,30 @@ class PuffinCommandTest {
     assertThat(executeCommand("node check --config " + file)).isEqualTo(expectedExitCode);
     assertThat(stdout.toString() + stderr).contains(expectedOutput);
     assertThat(directory.resolve("data")).doesNotExist();
+  }
+
+  @Test
+  void checkReportsReadableRecordsAndChangesNoMode(@TempDir Path directory) throws IOException {
+    Path dataDirectory = directory.resolve("data");
+    DataDirectory.format(
+        dataDirectory, new UUID(1, 1), "a1", StoreSettings.createDefault(64 << 20));
+    Path file =
+        Files.writeString(
+            directory.resolve("node.yaml"),
+            "nodeId: a1\nstorage: {directory: data, capacity: 64MiB, allowVolatile: true}\nzookeeper.connectString: 127.0.0.1:2181\n");
+    assertThat(executeCommand("node check --config " + file)).isZero();
+    assertThat(stderr.toString()).isEmpty();
+    var mode = PosixFilePermissions.fromString("rwxr-xr-x");
+    try (Stream<Path> paths = Files.walk(dataDirectory)) {
+      for (Path path : paths.toList()) {
+        Files.setPosixFilePermissions(path, mode);
+      }
+    }
+
+    assertThat(executeCommand("node check --config " + file)).isZero();
+
+    assertThat(stderr.toString()).contains("Other users can access", "chmod go= " + dataDirectory);
+    assertThat(Files.getPosixFilePermissions(dataDirectory)).isEqualTo(mode);
   }
 
   @Test

@@ -21,7 +21,8 @@ import picocli.CommandLine.Option;
     name = "issue",
     description = {
       "Write a private key and a one-year certificate to PRINCIPAL.pem.",
-      "Replaces the principal's previous file of this authority. Creates the authority on first use."
+      "Replaces the principal's previous file of this authority. Creates the authority on first use.",
+      "Refuses to issue certificates for both nodes and ZooKeeper from one authority."
     },
     footer = {
       "%nExamples:",
@@ -35,7 +36,7 @@ final class IssueCommand implements Callable<Integer> {
     @Option(
         names = "--node",
         paramLabel = "ID",
-        description = "A storage node: the principal puffin-node-ID.")
+        description = "A storage node: the principal is the nodes' prefix and ID.")
     private @Nullable String nodeId;
 
     @Option(
@@ -62,6 +63,15 @@ final class IssueCommand implements Callable<Integer> {
       description = "A server's host names and IP addresses. Omit for a client.")
   private List<String> hosts = new ArrayList<>();
 
+  @Option(
+      names = "--tls-node-prefix",
+      paramLabel = "TEXT",
+      defaultValue =
+          "${env:PUFFIN_TLS_NODE_PREFIX:-" + TlsSettings.DEFAULT_NODE_PRINCIPAL_PREFIX + "}",
+      description =
+          "The nodes' tls.nodePrincipalPrefix. Default: $$PUFFIN_TLS_NODE_PREFIX, else puffin-node-.")
+  private String nodePrefix = TlsSettings.DEFAULT_NODE_PRINCIPAL_PREFIX;
+
   @Mixin private OutputOptions outputOptions;
 
   @Override
@@ -71,10 +81,9 @@ final class IssueCommand implements Callable<Integer> {
           ExitCodes.USAGE, "--node needs --host, the node's advertised host");
     }
     CertificateAuthority authority = CertificateAuthority.openOrCreate(directory);
-    TlsSettings files =
-        subject.nodeId == null
-            ? authority.issueCertificate(subject.principal, hosts)
-            : authority.issueNodeCertificate(subject.nodeId, hosts);
+    String principal = subject.nodeId == null ? subject.principal : nodePrefix + subject.nodeId;
+    new PurposeCheck(directory, nodePrefix).requireSamePurpose(principal, !hosts.isEmpty());
+    TlsSettings files = authority.issueCertificate(principal, hosts);
     var result =
         new Result(files.certificateFile().toString(), files.trustedCertificatesFile().toString());
     outputOptions.printResult(

@@ -19,6 +19,7 @@ import io.puffinwal.server.lifecycle.ClusterBootstrap;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
+import io.puffinwal.storage.disk.OwnerOnlyFiles;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -77,7 +78,8 @@ public final class LocalCluster implements AutoCloseable {
     var ports = PortReservation.reserveRange(spec.basePort(), spec.countPorts());
     var cluster =
         new LocalCluster(
-            Files.createDirectories(directory), spec.withBasePort(ports.getBasePort()));
+            Files.createDirectories(directory, OwnerOnlyFiles.DIRECTORY_MODE),
+            spec.withBasePort(ports.getBasePort()));
     cluster.portReservation = ports;
     if (spec.tls()) {
       LocalFiles.writeSharedCertificates(cluster.layout);

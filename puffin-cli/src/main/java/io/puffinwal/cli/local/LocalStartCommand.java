@@ -8,6 +8,7 @@ import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.OutputOptions;
 import io.puffinwal.console.Table;
 import io.puffinwal.console.UnitConverters;
+import io.puffinwal.storage.disk.OwnerOnlyFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -75,7 +76,7 @@ final class LocalStartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Files.createDirectories(directory);
+    Files.createDirectories(directory, OwnerOnlyFiles.DIRECTORY_MODE);
     try (FileChannel lockFile = FileChannel.open(directory.resolve("start.lock"), CREATE, WRITE);
         var _ = lockFile.lock()) {
       LocalCluster cluster = createOrOpenCluster();

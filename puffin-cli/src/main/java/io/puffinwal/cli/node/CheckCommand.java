@@ -8,12 +8,15 @@ import io.puffinwal.migration.RollingUpgradeCheck;
 import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.server.process.StartChecks;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "check",
@@ -23,6 +26,7 @@ import picocli.CommandLine.Option;
     },
     footer = {"%nExample:", "  puffin node check --config /etc/puffin/node.yaml.new"})
 final class CheckCommand implements Callable<Integer>, ReadOnlyCommand {
+  @Spec private CommandSpec spec;
   @Mixin private ConfigOptions configOptions;
   @Mixin private OutputOptions outputOptions;
 
@@ -35,6 +39,8 @@ final class CheckCommand implements Callable<Integer>, ReadOnlyCommand {
   @Override
   public Integer call() throws IOException {
     NodeConfig config = configOptions.loadConfig();
+    PrintWriter stderr = spec.commandLine().getErr();
+    StartChecks.listWarnings(config).forEach(warning -> stderr.println("warning: " + warning));
     StartChecks.checkNode(config);
     Optional<String> problem =
         isFullStop ? Optional.empty() : RollingUpgradeCheck.findProblem(config.dataDirectory());

@@ -124,8 +124,13 @@ public record TlsMaterial(
 
   /** Returns true if a server with the same trusted certificates accepts the chain. */
   public boolean isSelfTrusted() {
+    return isTrustedBy(this);
+  }
+
+  /** Returns true if a server with the trusted certificates of {@code other} accepts the chain. */
+  public boolean isTrustedBy(TlsMaterial other) {
     try {
-      new PeerTrustManager(this::trustedCertificates)
+      new PeerTrustManager(other::trustedCertificates)
           .checkClientTrusted(
               chain.toArray(X509Certificate[]::new), PeerTrustManager.TLS13_AUTH_TYPE);
       return true;

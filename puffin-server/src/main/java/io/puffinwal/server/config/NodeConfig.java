@@ -25,6 +25,7 @@ public record NodeConfig(
     String listenAddress,
     String adminAddress,
     boolean isAdminTlsEnabled,
+    boolean isPlaintextAllowed,
     Path dataDirectory,
     boolean isVolatileStorageAllowed,
     StoreSettings store,

@@ -125,6 +125,7 @@ public final class NodeConfigLoader {
         listenAddress,
         adminAddress,
         isAdminTlsEnabled,
+        readBoolean("allowPlaintext", false),
         dataDirectory,
         readBoolean("storage.allowVolatile", false),
         store,
@@ -209,7 +210,7 @@ public final class NodeConfigLoader {
     if (tls != null && tls.isNodePrincipal(principal)) {
       throw rule.createError(
           "principal",
-          "'%s' starts with tls.nodePrincipalPrefix, so it is a node and holds every right"
+          "'%s' starts with tls.nodePrincipalPrefix, so it is a node's, which takes no rules"
               .formatted(principal));
     }
     String logPrefix = readLogPrefix(rule);

@@ -3,16 +3,15 @@ package io.puffinwal.server.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.puffinwal.runtime.InputFiles;
-import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.storage.disk.FileDisk;
+import io.puffinwal.storage.disk.OwnerOnlyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +32,6 @@ public final class TruncationGuard {
   static final String FILE_NAME = "accepted-settings";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TruncationGuard.class);
-  private static final String NODE_PREFIX_KEY = "tls.nodePrincipalPrefix";
   private static final String CAP_KEY = "consumers.maxHeldShare";
   private static final String LIMIT_LABEL = "the limit for logPrefix=";
   private static final String LIMIT_SIZE_LABEL = "the size of the limit for logPrefix=";
@@ -42,7 +40,7 @@ public final class TruncationGuard {
 
   /** The keys and sections whose absence removes a restriction, or every client's rights. */
   private static final List<String> GUARDED_KEYS =
-      List.of("tls", NODE_PREFIX_KEY, "zookeeper.tls", "zookeeper.secretFile", "access", CAP_KEY);
+      List.of("tls", "zookeeper.tls", "zookeeper.secretFile", "access", CAP_KEY);
 
   private final Path directory;
   private SortedSet<String> storedSettings;
@@ -171,12 +169,7 @@ public final class TruncationGuard {
     }
     String body = String.join("\n", acceptedSettings);
     Path temporaryFile = directory.resolve(FILE_NAME + ".tmp");
-    Files.writeString(
-        temporaryFile,
-        computeChecksum(body) + "\n" + body,
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.SYNC);
+    OwnerOnlyFiles.writeFile(temporaryFile, (computeChecksum(body) + "\n" + body).getBytes(UTF_8));
     Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
     FileDisk.syncDirectory(directory);
     storedSettings = acceptedSettings;
@@ -184,10 +177,6 @@ public final class TruncationGuard {
 
   /** The beginning of a prefix or of a principal's name grants other rights than the whole. */
   private void checkLastValue(NodeConfig config, ConfigSection root) {
-    TlsSettings tls = config.tls();
-    if (tls != null) {
-      checkGrant(root, NODE_PREFIX_KEY, describeNodePrefix(tls));
-    }
     if (!config.accessRules().isEmpty()) {
       ConfigSection lastRule = root.getSections("access", NodeConfigLoader.RULE_KEYS).getLast();
       String grant = describeRule(config.accessRules().getLast());
@@ -218,13 +207,8 @@ public final class TruncationGuard {
   private static SortedSet<String> listSettings(NodeConfig config) {
     RetentionLimits limits = config.limits();
     SortedSet<String> settings = new TreeSet<>();
-    TlsSettings tls = config.tls();
-    if (tls != null) {
+    if (config.tls() != null) {
       settings.add("tls");
-      settings.add(describeNodePrefix(tls));
-      if (!tls.nodePrincipalPrefix().equals(TlsSettings.DEFAULT_NODE_PRINCIPAL_PREFIX)) {
-        settings.add(NODE_PREFIX_KEY);
-      }
     }
     if (config.zooKeeper().tls() != null) {
       settings.add("zookeeper.tls");
@@ -256,10 +240,6 @@ public final class TruncationGuard {
         + quoteValue(logPrefix)
         + ": "
         + limits.maxBytesByPrefix().get(logPrefix);
-  }
-
-  private static String describeNodePrefix(TlsSettings tls) {
-    return "the nodePrincipalPrefix=" + quoteValue(tls.nodePrincipalPrefix());
   }
 
   private static String describeRule(AccessRule rule) {

@@ -2,6 +2,7 @@ package io.puffinwal.server.process;
 
 import io.puffinwal.server.lifecycle.KeptCopies;
 import io.puffinwal.storage.disk.FileDisk;
+import io.puffinwal.storage.disk.OwnerOnlyFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -68,7 +69,8 @@ final class KeptDirectories implements KeptCopies {
   }
 
   private void copyFiles(Path copy) throws IOException {
-    Path partialCopy = Files.createDirectories(dataDirectory.resolve(PARTIAL_NAME));
+    Path partialCopy =
+        Files.createDirectories(dataDirectory.resolve(PARTIAL_NAME), OwnerOnlyFiles.DIRECTORY_MODE);
     for (Path file : listEntries(partialCopy)) {
       Files.delete(file);
     }

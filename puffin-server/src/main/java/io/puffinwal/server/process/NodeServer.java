@@ -6,15 +6,16 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsContexts;
+import io.puffinwal.runtime.transport.TlsFiles;
 import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.access.RuleAccessPolicy;
 import io.puffinwal.server.audit.AuditEntry;
 import io.puffinwal.server.audit.AuditLog;
-import io.puffinwal.server.config.ConfigFiles;
 import io.puffinwal.server.config.ConfigReloader;
 import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.server.config.SecurityRules;
 import io.puffinwal.server.config.TruncationGuard;
 import io.puffinwal.server.lifecycle.StartHistory;
 import io.puffinwal.server.metadata.ClusterOperationException;
@@ -150,7 +151,7 @@ public final class NodeServer implements AutoCloseable {
       WarmUpWorkload workload, StartHistory startHistory, Migration migration) throws IOException {
     TlsContexts tls = runtime.getTlsContexts();
     if (tls != null) {
-      ConfigFiles.requireNodeCertificate(config, tls.getFiles());
+      SecurityRules.enforceRules(config, tls.getFiles());
     }
     adminServer =
         AdminServer.start(
@@ -163,8 +164,13 @@ public final class NodeServer implements AutoCloseable {
     // The session is established while the journal is recovered.
     ZooKeeperMetadataStore metadataStore = ZooKeeperMetadataStore.open(config.zooKeeper(), runtime);
     resources.push(metadataStore);
+    TlsFiles zooKeeperFiles = metadataStore.getTlsFiles();
+    if (tls != null && zooKeeperFiles != null) {
+      SecurityRules.keepAuthoritiesSeparate(tls.getFiles(), zooKeeperFiles);
+    }
     metadataStore.startMonitor();
     JournalStore store = openStore(budget);
+    StartChecks.listWarnings(config).forEach(LOGGER::warn);
     AuditLog auditLog = openAuditLog(metadataStore);
     RequestMetrics metrics = new RequestMetrics();
     var keptCopies = new KeptDirectories(config.dataDirectory(), runtime);

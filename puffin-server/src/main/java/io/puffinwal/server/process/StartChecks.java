@@ -3,11 +3,15 @@ package io.puffinwal.server.process;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.server.config.ConfigFiles;
 import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.server.config.SecurityRules;
 import io.puffinwal.server.metadata.StoredClusterState;
+import io.puffinwal.storage.disk.OwnerOnlyFiles;
 import io.puffinwal.storage.disk.VolatileStorage;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The checks of a start that need no network. They change nothing and take no lock. */
 public final class StartChecks {
@@ -18,6 +22,21 @@ public final class StartChecks {
     ConfigFiles.checkFiles(config);
     computeBudget(config);
     checkDirectory(config);
+  }
+
+  /** Returns the ways, each with its fix, in which a node that may start is open to other users. */
+  public static List<String> listWarnings(NodeConfig config) throws IOException {
+    List<String> warnings = new ArrayList<>();
+    Path directory = config.dataDirectory();
+    if (DataDirectory.isFormatted(directory) && OwnerOnlyFiles.hasExposedFile(directory)) {
+      warnings.add(
+          "Other users can access the records in %1$s. A start restricts the files that the node's user owns. To lock them out now, run: chmod go= %1$s"
+              .formatted(directory));
+    }
+    if (config.isPlaintextAllowed()) {
+      SecurityRules.findUnprotectedZooKeeper(config).ifPresent(warnings::add);
+    }
+    return warnings;
   }
 
   /** Throws ConfigException if this process has too little memory or too few file descriptors. */

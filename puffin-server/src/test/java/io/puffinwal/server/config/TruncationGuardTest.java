@@ -15,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TruncationGuardTest {
   private static final String REQUIRED =
@@ -48,7 +47,6 @@ class TruncationGuardTest {
           TLS,
           ACCESS,
           LIMITS,
-          "tls.nodePrincipalPrefix: storage-node-\n",
           "zookeeper.secretFile: secret\n",
           "zookeeper.tls: {keyStoreFile: z.pem, trustStoreFile: z.crt}\n");
 
@@ -112,13 +110,15 @@ class TruncationGuardTest {
     assertThat(isAccepted(text)).isTrue();
   }
 
+  /** Without requireEndMarker, a file that is cut between keys equals a complete file. */
   @Test
-  @ExpectedToFail(
-      value = "Without requireEndMarker, a file that is cut between keys equals a complete file",
-      withExceptions = AssertionError.class)
-  void noTruncationDropsALimitAtFirstStart() {
+  void firstStartKeepsOnlyTheCompleteLimitsOfATruncatedFile() {
+    Map<String, Long> limits = parseConfig(REQUIRED + LIMITS).limits().maxBytesByPrefix();
+
     assertThat(listAcceptedTruncations(REQUIRED + LIMITS))
-        .allMatch(config -> config.limits().maxBytesByPrefix().size() == 2);
+        .map(config -> config.limits().maxBytesByPrefix())
+        .containsOnly(Map.of(), Map.of("a/", 9L << 20), limits);
+    assertThat(listAcceptedTruncations("requireEndMarker: true\n" + REQUIRED + LIMITS)).isEmpty();
   }
 
   @Test

@@ -202,7 +202,8 @@ class NodeServerLifecycleTest {
                 "PUFFIN_CONFIG_TLS_PRIVATE_KEY_FILE", file));
 
     assertThatThrownBy(() -> cluster.startNode(config))
-        .hasMessageContaining("its common name 'ledger' must start with");
+        .hasMessageContaining(
+            "its common name is 'ledger', but tls.nodePrincipalPrefix and nodeId");
   }
 
   /** The shutdown hook is installed only after {@link NodeServer#start} has returned. */

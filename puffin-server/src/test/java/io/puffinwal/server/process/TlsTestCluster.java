@@ -44,6 +44,7 @@ final class TlsTestCluster implements AutoCloseable {
     zooKeeper = ZooKeeperServers.startServer();
     authority = CertificateAuthority.openOrCreate(directory.resolve("tls"));
     monitoringTls = issueCertificate("prometheus");
+    Files.writeString(directory.resolve("secret"), "0123456789abcdef".repeat(4));
     List<NodeRegistration> registrations = new ArrayList<>();
     for (String nodeId : NODE_IDS) {
       authority.issueNodeCertificate(nodeId, List.of(getHost(nodeId)));
@@ -141,6 +142,7 @@ final class TlsTestCluster implements AutoCloseable {
       admin.address: %2$s:19401
       storage: {directory: %1$s, capacity: 64MiB}
       zookeeper.connectString: %3$s
+      zookeeper.secretFile: secret
       tls:
         certificateFile: tls/puffin-node-%1$s.pem
         privateKeyFile: tls/puffin-node-%1$s.pem

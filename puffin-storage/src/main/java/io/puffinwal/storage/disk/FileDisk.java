@@ -3,7 +3,6 @@ package io.puffinwal.storage.disk;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.buffer.AdaptiveByteBufAllocator;
@@ -17,7 +16,6 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,7 +96,9 @@ public final class FileDisk implements Disk {
 
   /** Locks the existing {@code directory}. Completions run on {@code loop}. */
   public static FileDisk open(Path directory, Executor loop) throws IOException {
-    FileChannel lockChannel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
+    FileChannel lockChannel =
+        FileChannel.open(
+            directory.resolve(LOCK_FILE), Set.of(CREATE, WRITE), OwnerOnlyFiles.FILE_MODE);
     try {
       // This precedes the lock, which closing any descriptor of the file releases.
       DirectIo.requireSupport(directory.resolve(LOCK_FILE));
@@ -261,13 +261,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void createFileBlocking(String fileName, byte[] content) throws IOException {
-    Files.write(
-        directory.resolve(TEMPORARY_FILE),
-        content,
-        CREATE,
-        TRUNCATE_EXISTING,
-        WRITE,
-        StandardOpenOption.SYNC);
+    OwnerOnlyFiles.writeFile(directory.resolve(TEMPORARY_FILE), content);
     moveFile(TEMPORARY_FILE, fileName);
   }
 
@@ -275,8 +269,7 @@ public final class FileDisk implements Disk {
       throws IOException {
     String temporaryName = isZeroFilled ? PREALLOCATING_FILE : TEMPORARY_FILE;
     Path path = directory.resolve(temporaryName);
-    try (FileChannel channel =
-        FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE, DirectIo.OPTION)) {
+    try (FileChannel channel = OwnerOnlyFiles.openEmptyFile(path, DirectIo.OPTION)) {
       SpaceAllocator.allocateSpace(path, sizeBytes);
       for (long offset = 0; isZeroFilled && offset < sizeBytes; ) {
         offset +=

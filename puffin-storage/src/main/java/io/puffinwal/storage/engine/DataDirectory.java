@@ -4,6 +4,7 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.InspectionReport;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.disk.FileDisk;
+import io.puffinwal.storage.disk.OwnerOnlyFiles;
 import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.journal.NodeMetadataFiles;
@@ -31,12 +32,14 @@ public final class DataDirectory {
     try (FileDisk disk = FileDisk.open(directory, Runnable::run)) {
       JournalStore.format(disk, clusterId, nodeId, settings, new SecureRandom());
     }
+    OwnerOnlyFiles.restrictTree(directory);
   }
 
-  /** See {@link JournalStore#open}. */
+  /** Restricts {@code directory} to its owner, and calls {@link JournalStore#open}. */
   public static JournalStore open(Path directory, EventLoop loop, StoreSettings settings)
       throws IOException {
     requireFormatted(directory);
+    OwnerOnlyFiles.restrictTree(directory);
     return JournalStore.open(FileDisk.open(directory, loop), loop, settings);
   }
 

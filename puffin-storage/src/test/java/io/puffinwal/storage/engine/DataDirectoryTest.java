@@ -9,12 +9,17 @@ import io.puffinwal.protocol.Wire;
 import io.puffinwal.storage.InspectionReport;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.disk.OwnerOnlyFiles;
 import io.puffinwal.storage.journal.Manifest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +49,52 @@ class DataDirectoryTest {
       assertThat(fileStore.readRecords(log, 0).data())
           .isEqualTo(records.createBatch(log.getId(), 0, 6).data());
     }
+  }
+
+  @Test
+  void createsEveryFileForItsOwnerOnly() throws IOException {
+    Path data = directory.resolve("data");
+    DataDirectory.format(data, CLUSTER_ID, "node-1", SETTINGS);
+    assertThat(listModes(data)).containsOnly("rwx------", "rw-------");
+
+    try (FileStore fileStore = new FileStore(data, SETTINGS)) {
+      fileStore.changeStore(store -> store.beginIncarnation(1));
+    }
+
+    assertThat(listModes(data)).containsOnly("rwx------", "rw-------");
+  }
+
+  @Test
+  void restrictsAnExistingDirectoryWithItsKeptCopiesButNoLinkTarget() throws IOException {
+    Path data = directory.resolve("data");
+    DataDirectory.format(data, CLUSTER_ID, "node-1", SETTINGS);
+    Files.createFile(Files.createDirectory(data.resolve("kept-1")).resolve("journal"));
+    Path linkTarget = Files.createFile(directory.resolve("other"));
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        String mode = Files.isDirectory(path) ? "rwxr-xr-x" : "rw-r--r--";
+        Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(mode));
+      }
+    }
+    Path link = Files.createSymbolicLink(data.resolve("link"), linkTarget);
+    assertThat(OwnerOnlyFiles.hasExposedFile(data)).isTrue();
+
+    new FileStore(Files.createSymbolicLink(directory.resolve("alias"), data), SETTINGS).close();
+
+    assertThat(OwnerOnlyFiles.hasExposedFile(data)).isFalse();
+    Files.delete(link);
+    assertThat(listModes(data)).containsOnly("rwx------", "rw-------");
+    assertThat(listModes(linkTarget)).containsOnly("rw-r--r--");
+  }
+
+  private static List<String> listModes(Path root) throws IOException {
+    List<String> modes = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.toList()) {
+        modes.add(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)));
+      }
+    }
+    return modes;
   }
 
   @Test
