@@ -3,6 +3,7 @@ package io.puffinwal.server.access;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.MessageType;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what an authenticated principal may do. */
@@ -18,6 +19,20 @@ public interface AccessPolicy {
 
   /** Returns the rights of {@code principal}, which is null on a plaintext connection. */
   Rights getRights(@Nullable String principal);
+
+  /**
+   * Returns true if {@code principal} has the nodes' prefix but names none of {@code nodeIds}. The
+   * caller must refuse it, whatever {@link #getRights} returns.
+   */
+  default boolean isUnregisteredNode(@Nullable String principal, Set<String> nodeIds) {
+    return false;
+  }
+
+  /** Returns the cause of a refusal that follows {@link #isUnregisteredNode}. */
+  static String describeUnregisteredNode(@Nullable String principal) {
+    return "Permission denied: principal=%s names no registered node. Register a new node with `puffin node add`."
+        .formatted(principal);
+  }
 
   /** Returns the principals with a {@code consume} rule that covers {@code logPrefix}. */
   default List<String> listConsumingPrincipals(String logPrefix) {

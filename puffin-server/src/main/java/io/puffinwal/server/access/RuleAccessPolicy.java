@@ -7,14 +7,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The policy of a TLS cluster: nodes hold every right, and any other principal only those of its
- * rules. Rules are resolved once per principal, so a check compares only that principal's prefixes
- * and, for a log, allocates nothing. Immutable.
+ * The policy of a TLS cluster: registered nodes hold every right, and any other principal only
+ * those of its rules. Rules are resolved once per principal, so a check compares only that
+ * principal's prefixes and, for a log, allocates nothing. Immutable.
  */
 public final class RuleAccessPolicy implements AccessPolicy {
   private final TlsSettings tls;
@@ -48,6 +49,13 @@ public final class RuleAccessPolicy implements AccessPolicy {
       return (right, name) -> true;
     }
     return rightsByPrincipal.getOrDefault(principal, (right, name) -> false);
+  }
+
+  @Override
+  public boolean isUnregisteredNode(@Nullable String principal, Set<String> nodeIds) {
+    return principal != null
+        && tls.isNodePrincipal(principal)
+        && !nodeIds.contains(principal.substring(tls.nodePrincipalPrefix().length()));
   }
 
   private static Rights createRights(List<AccessRule> rules) {

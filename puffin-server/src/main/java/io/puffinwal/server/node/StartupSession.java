@@ -13,6 +13,7 @@ import io.puffinwal.server.lifecycle.NodeStartup;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.server.session.SessionAudit;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class StartupSession implements ConnectionListener {
 
   private final Connection connection;
   private final Supplier<AccessPolicy> accessPolicy;
+  private final BooleanSupplier isUnregisteredNode;
   private final NodeStartup startup;
   private final SessionAudit audit;
   private final NodeMetrics metrics;
@@ -42,6 +44,7 @@ final class StartupSession implements ConnectionListener {
   StartupSession(
       EventLoop loop,
       Supplier<AccessPolicy> accessPolicy,
+      BooleanSupplier isUnregisteredNode,
       NodeStartup startup,
       Connection connection,
       SessionAudit audit,
@@ -53,6 +56,7 @@ final class StartupSession implements ConnectionListener {
     this.connection = connection;
     this.startup = startup;
     this.accessPolicy = accessPolicy;
+    this.isUnregisteredNode = isUnregisteredNode;
     closeTimer = loop.schedule(REQUEST_TIMEOUT.toNanos(), this::closeUnlessServed);
   }
 
@@ -81,6 +85,12 @@ final class StartupSession implements ConnectionListener {
   private void answerFirstRequest(long requestId, Message message) {
     if (!(message instanceof GetNodeMetadata || message instanceof PrepareRebuild)) {
       refuseConnection(Failure.ofUnavailable(startup.describeWait()));
+    } else if (isUnregisteredNode.getAsBoolean() && !startup.createNodeMetadata().refusesStore()) {
+      // R23: the node that rebuilds a lost metadata store may be registered only in a lost state.
+      refuseConnection(
+          new Failure(
+              Failure.Code.PERMISSION_DENIED,
+              AccessPolicy.describeUnregisteredNode(connection.getPrincipal())));
     } else if (accessPolicy
         .get()
         .getRights(connection.getPrincipal())

@@ -19,6 +19,7 @@ import io.puffinwal.server.hold.RegistryService;
 import io.puffinwal.server.join.JoinService;
 import io.puffinwal.server.lifecycle.NodeStartup;
 import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.read.ReplicaReader;
 import io.puffinwal.server.read.SubscriptionService;
 import io.puffinwal.server.repair.RepairService;
@@ -43,6 +44,7 @@ import io.puffinwal.server.usage.UsageService;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -174,11 +176,32 @@ public final class StorageNode {
     return new StartupSession(
         environment.loop(),
         () -> accessPolicy,
+        () -> isUnregisteredNode(connection.getPrincipal()),
         startup,
         connection,
         audit,
         environment.metrics(),
         () -> services == null ? null : services.sessions.acceptConnection(connection, audit));
+  }
+
+  /** Returns true if {@code principal} is a registered node or has an access rule. */
+  public boolean mayConnect(String principal) {
+    return accessPolicy.getRights(principal).isAllowed(MessageType.Right.CONNECT, null)
+        && !isUnregisteredNode(principal);
+  }
+
+  private boolean isUnregisteredNode(@Nullable String principal) {
+    return accessPolicy.isUnregisteredNode(principal, listRegisteredNodeIds());
+  }
+
+  /** Until the node serves, it knows only the nodes in its disk's copy of the cluster state. */
+  private Set<String> listRegisteredNodeIds() {
+    if (services != null) {
+      return services.context.cluster().getState().nodes().keySet();
+    }
+    StoredClusterState copy =
+        StoredClusterState.decodeCopy(startup.createNodeMetadata().storedState());
+    return copy == null ? Set.of() : copy.state().nodes().keySet();
   }
 
   /** Returns true once the node serves and has joined every partition that is assigned to it. */

@@ -31,8 +31,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers {@code /metrics}, {@code /health/live} and {@code /health/ready}. Each request runs one
- * task on the node's loop and blocks for its result, so a stuck loop fails all three.
+ * Answers {@code /metrics}, {@code /health/live} and {@code /health/ready}. Each request runs on
+ * the node's loop and blocks for its result, so a stuck loop fails all three.
  */
 final class AdminRoutes {
   /** The node's side of the routes, called on its loop. */
@@ -42,7 +42,7 @@ final class AdminRoutes {
 
     List<MetricSnapshot> collectMetrics();
 
-    /** Returns true if {@code principal} is a node or has an access rule. Thread-safe. */
+    /** Returns true if {@code principal} is a registered node or has an access rule. */
     boolean mayConnect(String principal);
   }
 
@@ -70,14 +70,7 @@ final class AdminRoutes {
     }
     Optional<FullHttpResponse> response =
         switch (new QueryStringDecoder(request.uri()).rawPath()) {
-          case "/metrics" ->
-              principal == null || node.mayConnect(principal)
-                  ? scrapeMetrics()
-                  : Optional.of(
-                      createTextResponse(
-                          HttpResponseStatus.FORBIDDEN,
-                          "principal=%s has no rights. Add it to the nodes' access rules."
-                              .formatted(principal)));
+          case "/metrics" -> scrapeMetrics(principal);
           case "/health/live" ->
               callOnLoop(() -> createTextResponse(HttpResponseStatus.OK, "live"));
           case "/health/ready" -> callOnLoop(this::checkReadiness);
@@ -100,7 +93,17 @@ final class AdminRoutes {
         .orElseGet(() -> createTextResponse(HttpResponseStatus.OK, "ready"));
   }
 
-  private Optional<FullHttpResponse> scrapeMetrics() throws IOException {
+  private Optional<FullHttpResponse> scrapeMetrics(@Nullable String principal) throws IOException {
+    Optional<Boolean> isAllowed =
+        principal == null ? Optional.of(true) : callOnLoop(() -> node.mayConnect(principal));
+    if (!isAllowed.orElse(false)) {
+      return isAllowed.map(
+          _ ->
+              createTextResponse(
+                  HttpResponseStatus.FORBIDDEN,
+                  "principal=%s has no rights. Add it to the nodes' access rules."
+                      .formatted(principal)));
+    }
     Optional<List<MetricSnapshot>> nodeSnapshots = callOnLoop(node::collectMetrics);
     if (nodeSnapshots.isEmpty()) {
       return Optional.empty();

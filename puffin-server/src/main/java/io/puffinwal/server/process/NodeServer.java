@@ -39,6 +39,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -72,13 +73,13 @@ public final class NodeServer implements AutoCloseable {
   /** Closed before the loop stops, which releases the TLS contexts that it uses. */
   private @Nullable AdminServer adminServer;
 
-  private volatile AccessPolicy accessPolicy;
+  private final AccessPolicy initialAccessPolicy;
   private boolean isClosed;
 
   private NodeServer(NodeConfig config) {
     this.config = config;
     truncationGuard = TruncationGuard.open(config);
-    accessPolicy = createAccessPolicy(config.accessRules());
+    initialAccessPolicy = createAccessPolicy(config.accessRules());
     runtime = NettyRuntime.start("puffin-node", config.tls(), this::handleFatalError);
   }
 
@@ -184,7 +185,7 @@ public final class NodeServer implements AutoCloseable {
                 keptCopies,
                 startHistory,
                 migration,
-                accessPolicy,
+                initialAccessPolicy,
                 config.node(),
                 metrics,
                 runtime::reportFatalError),
@@ -265,7 +266,6 @@ public final class NodeServer implements AutoCloseable {
   /** Runs on the polling thread, so that building the policy does not delay the loop. */
   private void applyRules(StorageNode node, ConfigReloader.Rules reloaded) {
     AccessPolicy policy = createAccessPolicy(reloaded.accessRules());
-    accessPolicy = policy;
     runtime.execute(
         () -> {
           node.setAccessPolicy(policy);
@@ -333,7 +333,10 @@ public final class NodeServer implements AutoCloseable {
 
     @Override
     public boolean mayConnect(String principal) {
-      return accessPolicy.getRights(principal).isAllowed(MessageType.Right.CONNECT, null);
+      return components != null
+          ? components.node.mayConnect(principal)
+          : initialAccessPolicy.getRights(principal).isAllowed(MessageType.Right.CONNECT, null)
+              && !initialAccessPolicy.isUnregisteredNode(principal, Set.of(config.nodeId()));
     }
 
     @Override

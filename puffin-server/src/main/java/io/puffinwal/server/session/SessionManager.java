@@ -1,5 +1,6 @@
 package io.puffinwal.server.session;
 
+import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ClientGroup;
 import io.puffinwal.protocol.message.ClusterStateResponse;
@@ -58,6 +59,7 @@ public final class SessionManager {
   private final ArrayDeque<ServerSession> pausedSessions = new ArrayDeque<>();
 
   private AccessPolicy accessPolicy;
+  private Set<String> registeredNodeIds;
   private long lastSessionId;
   private int sessionFeatureLevel;
 
@@ -77,6 +79,7 @@ public final class SessionManager {
     this.dispatcher = dispatcher;
     this.budget = budget;
     this.isOverloaded = isOverloaded;
+    registeredNodeIds = cluster.getState().nodes().keySet();
 
     dispatcher.register(
         MessageType.CANCEL,
@@ -99,6 +102,7 @@ public final class SessionManager {
                 requestId, cluster.getConfirmedState().describeChanges((GetClusterDelta) request)));
     new SlowLogService(loop, sessions).registerHandlers(dispatcher);
     cluster.addListener(state -> closeOlderSessions(state.featureLevel()));
+    cluster.addListener(this::closeSessionsOfRemovedNodes);
     cluster.getConfirmedState().addListener(this::announceToWriters);
   }
 
@@ -121,12 +125,23 @@ public final class SessionManager {
       session.loadRights();
       if (!isRetainedByPrincipal.computeIfAbsent(
           session.getPrincipal(), principal -> newPolicy.retainsRights(previous, principal))) {
-        String cause =
-            "the access rules have revoked a right of principal=" + session.getPrincipal();
-        session.disconnect(cause);
-        // Until the socket has closed, a new session of the principal could inherit the bindings.
-        session.handleClose(cause);
+        session.revokeAccess(
+            "the access rules have revoked a right of principal=" + session.getPrincipal());
       }
+    }
+  }
+
+  private void closeSessionsOfRemovedNodes(ClusterState state) {
+    boolean isNodeRemoved = !state.nodes().keySet().containsAll(registeredNodeIds);
+    registeredNodeIds = state.nodes().keySet();
+    if (isNodeRemoved) {
+      sessions.stream()
+          .filter(ServerSession::isUnregisteredNode)
+          .toList()
+          .forEach(
+              session ->
+                  session.revokeAccess(
+                      "the cluster has removed the node of principal=" + session.getPrincipal()));
     }
   }
 
@@ -284,7 +299,23 @@ public final class SessionManager {
       connection.setAppendAllowed(rights.isAllowed(MessageType.Right.WRITE_ANY, null));
     }
 
+    boolean isUnregisteredNode() {
+      return accessPolicy.isUnregisteredNode(getPrincipal(), registeredNodeIds);
+    }
+
+    void revokeAccess(String cause) {
+      disconnect(cause);
+      // Until the socket has closed, a new session of the principal could inherit the bindings.
+      handleClose(cause);
+    }
+
     private void handleHello(long requestId, Message message) {
+      // R23: the node that rebuilds a lost metadata store may be registered only in a lost state.
+      if (isUnregisteredNode() && (message instanceof Hello || cluster.findRefusal().isEmpty())) {
+        refuse(
+            Failure.Code.PERMISSION_DENIED, AccessPolicy.describeUnregisteredNode(getPrincipal()));
+        return;
+      }
       loadRights();
       UUID clusterId = cluster.getState().clusterId();
       int featureLevel = cluster.getState().featureLevel();

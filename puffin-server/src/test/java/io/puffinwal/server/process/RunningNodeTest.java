@@ -84,6 +84,19 @@ class RunningNodeTest {
         .isInstanceOf(StatusResponse.class);
   }
 
+  @Test
+  void admitsOnlyRegisteredNodesAsNodes() throws Exception {
+    GetStatus request = new GetStatus(LEDGER_LOG, 0);
+
+    assertDenied("puffin-node-a2", request, "principal=puffin-node-a2 names no registered node");
+    assertThat(
+            cluster
+                .sendAdminRequest(
+                    "a1", "/metrics", true, cluster.issueCertificate("puffin-node-a2"))
+                .statusCode())
+        .isEqualTo(403);
+  }
+
   @ParameterizedTest
   @MethodSource("listWriteRequests")
   void refusesWriteByReader(Message request) throws Exception {

@@ -1,7 +1,12 @@
 package io.puffinwal.simulation.cluster;
 
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.server.access.RuleAccessPolicy;
 import io.puffinwal.server.replica.NodeMetrics;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +23,23 @@ public record NodeOverrides(
     NodeMetrics metrics,
     boolean isChecked,
     @Nullable BiConsumer<String, Throwable> onFatalError) {
+  /** Admits every client, but like a cluster with TLS only the nodes that are registered. */
+  public static final AccessPolicy DEFAULT_ACCESS_POLICY =
+      new AccessPolicy() {
+        private final AccessPolicy nodePolicy =
+            new RuleAccessPolicy(new TlsSettings(Path.of(""), Path.of(""), Path.of("")), List.of());
+
+        @Override
+        public Rights getRights(@Nullable String principal) {
+          return ALLOW_ALL.getRights(principal);
+        }
+
+        @Override
+        public boolean isUnregisteredNode(@Nullable String principal, Set<String> nodeIds) {
+          return nodePolicy.isUnregisteredNode(principal, nodeIds);
+        }
+      };
+
   public static final NodeOverrides NONE =
-      new NodeOverrides(AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, true, null);
+      new NodeOverrides(DEFAULT_ACCESS_POLICY, NodeMetrics.NONE, true, null);
 }

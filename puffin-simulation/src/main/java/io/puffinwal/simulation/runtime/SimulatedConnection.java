@@ -8,6 +8,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.runtime.transport.TlsSettings;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
@@ -148,7 +149,10 @@ public final class SimulatedConnection implements Connection {
 
   @Override
   public @Nullable String getPrincipal() {
-    return null;
+    Host host = peer.process.getHost();
+    return host.isStorageNode()
+        ? TlsSettings.DEFAULT_NODE_PRINCIPAL_PREFIX + host.getNodeId()
+        : null;
   }
 
   @Override

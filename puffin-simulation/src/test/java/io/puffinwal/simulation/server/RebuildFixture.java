@@ -19,12 +19,12 @@ import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodePool;
-import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.MetadataRebuild;
 import io.puffinwal.server.lifecycle.RebuildPlan;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.replica.NodeMetrics;
+import io.puffinwal.simulation.cluster.NodeOverrides;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.disk.MemoryDisk;
@@ -58,7 +58,7 @@ abstract class RebuildFixture {
   void startCluster(long seed, int nodesPerZone) {
     cluster =
         ScriptedCluster.startWithoutOracle(
-            seed, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, nodesPerZone);
+            seed, NodeOverrides.DEFAULT_ACCESS_POLICY, NodeMetrics.NONE, nodesPerZone);
     cluster.setFatalErrorHandler(
         (nodeId, cause) -> {
           assertThat(cause).isInstanceOf(NodeRestartException.class);

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.ChangedLogs;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.WatchLogs;
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.replica.NodeMetrics;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ class WatchRightsTest {
       principal ->
           (right, name) ->
               principal == null
+                  || principal.startsWith(TlsSettings.DEFAULT_NODE_PRINCIPAL_PREFIX)
                   || right == MessageType.Right.CONNECT
                   || (name != null && name.startsWith("ledger/".getBytes(UTF_8)));
 
