@@ -7,12 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.puffinwal.cli.local.JavaCommand;
 import io.puffinwal.cli.local.PortReservation;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +46,8 @@ final class CommandRunner {
    */
   private PortReservation ports;
 
-  private String classPathPrefix = "";
+  /** Null for this build. */
+  private EarlierRelease release;
 
   CommandRunner(Path directory) {
     this.directory = directory;
@@ -161,9 +160,13 @@ final class CommandRunner {
         .start();
   }
 
-  /** Makes later commands, and the servers that they start, prefer the classes in {@code path}. */
-  void setPreferredClasses(Path path) {
-    classPathPrefix = path + File.pathSeparator;
+  /** Makes later commands, and the servers that they start, run {@code newRelease}. */
+  void selectRelease(EarlierRelease newRelease) {
+    release = newRelease;
+  }
+
+  void selectCurrentRelease() {
+    release = null;
   }
 
   /** Sets an environment variable of later commands. */
@@ -174,10 +177,11 @@ final class CommandRunner {
   private ProcessBuilder createBuilder(String commandLine) {
     List<String> arguments = List.of(commandLine.strip().split(" +", -1));
     List<String> command =
-        new ArrayList<>(
-            JavaCommand.buildCommand(JavaCommand.Profile.COMMAND, List.of(), arguments));
-    int classPathIndex = command.indexOf("-cp") + 1;
-    command.set(classPathIndex, classPathPrefix + command.get(classPathIndex));
+        release == null
+            ? JavaCommand.buildCommand(JavaCommand.Profile.COMMAND, List.of(), arguments)
+            : Stream.concat(
+                    Stream.of(release.home().resolve("bin/puffin").toString()), arguments.stream())
+                .toList();
     var builder = new ProcessBuilder(command);
     builder.environment().keySet().removeIf(name -> name.startsWith("PUFFIN_"));
     builder.environment().putAll(environment);
