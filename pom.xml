@@ -37,6 +37,8 @@
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <argLine>"@${puffin.home}/conf/jvm/common.options" -Xmx2g ${test.jvmOptions}</argLine>
     <test.jvmOptions/>
+    <!-- Builds that run at the same time in one checkout use different directories. -->
+    <build.directoryName>target</build.directoryName>
     <!-- One test class at a time per eight cores, and at least one. -->
     <forkCount>0.125C</forkCount>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
@@ -314,6 +316,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.directoryName}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -471,6 +474,49 @@
       </activation>
       <properties>
         <skipTests>true</skipTests>
+      </properties>
+    </profile>
+    <!-- bin/test: -Dtest.jar=NAME runs the tests of the module that has built that jar. Other jobs
+         use the compiled classes meanwhile, so nothing is compiled or copied. -->
+    <profile>
+      <id>test-job</id>
+      <activation>
+        <property>
+          <name>test.jar</name>
+        </property>
+      </activation>
+      <properties>
+        <maven.main.skip>true</maven.main.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <id>tested-module</id>
+      <activation>
+        <property>
+          <name>test.jar</name>
+        </property>
+        <file>
+          <exists>${basedir}/target/${test.jar}</exists>
+        </file>
+      </activation>
+      <properties>
+        <skipTests>false</skipTests>
       </properties>
     </profile>
     <!-- bin/package: attaches sources and Javadoc. -->

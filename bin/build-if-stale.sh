@@ -12,7 +12,8 @@ is_build_stale() {
 build_jars() {
   local staging=$lib.staging jars
   echo "Building Puffin WAL..." >&2
-  rm -rf "$staging"
+  # The jar of another version would be copied too.
+  rm -rf "$staging" "$home/$module/target/$module"-*.jar
   mkdir "$staging"
   touch "$staging/.timestamp"
   if ! (cd "$home" && mvn --batch-mode --quiet -Dquick -Dmaven.test.skip -Pbookkeeper -pl "$module" -am package) \

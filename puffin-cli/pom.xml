@@ -78,8 +78,10 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- Each test class starts its own clusters: one class at a time per eight cores. -->
-          <forkCount>0.125C</forkCount>
+          <!-- Each test class starts its own clusters: one class at a time per three cores. -->
+          <forkCount>0.33C</forkCount>
+          <!-- The long tests of the package "fault" start first. -->
+          <runOrder>reversealphabetical</runOrder>
         </configuration>
         <executions>
           <execution>
