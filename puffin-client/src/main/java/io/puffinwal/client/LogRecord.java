@@ -12,9 +12,21 @@ import org.jspecify.annotations.Nullable;
  * @param payload its bytes; the array belongs to the receiver
  * @param timestampMillis the Unix time at which its writer accepted it, which never decreases
  *     within a log; 0 if the writer was opened below feature level 4. {@link #equals} ignores it
+ * @param historyNumber rises within a log at the first open after an operator has given up a disk,
+ *     so it distinguishes a lost record from the one that has replaced it. {@link #equals} ignores
+ *     it
  */
 @SuppressWarnings("ArrayRecordComponent") // Avoids a copy; equals compares content.
-public record LogRecord(long sequence, long epoch, byte[] payload, long timestampMillis) {
+public record LogRecord(
+    long sequence, long epoch, byte[] payload, long timestampMillis, long historyNumber) {
+  /** The history number of a record that was not read from a log. */
+  public static final long UNKNOWN_HISTORY = -1;
+
+  /** Creates a record without a history number. */
+  public LogRecord(long sequence, long epoch, byte[] payload, long timestampMillis) {
+    this(sequence, epoch, payload, timestampMillis, UNKNOWN_HISTORY);
+  }
+
   /** Creates a record without a timestamp. */
   public LogRecord(long sequence, long epoch, byte[] payload) {
     this(sequence, epoch, payload, 0);

@@ -49,7 +49,7 @@ public enum MessageType {
   WATCH_LOGS(85, Right.CONNECT),
   CHANGED_LOGS(86, Right.NONE),
   ASSIGN_CONSUMER(87, Right.ADMIN),
-  RESET_CONSUMERS(88, Right.WRITE),
+  // Code 88 is reserved: release 0.3.1 used it to reset consumers.
 
   IDENTIFY_CLIENT(61, Right.CONNECT),
   IDENTIFY_PEER(60, Right.PEER),

@@ -44,7 +44,6 @@ public final class SessionAudit {
   void startRequest(long requestId, Message request) {
     currentRequest = request;
     if (request instanceof ChangeConsumer
-        || request.getType() == MessageType.RESET_CONSUMERS
         || request.getType().getRequiredRight() == MessageType.Right.ADMIN) {
       abandonRequest(requestId);
       pendingChanges.put(requestId, request);

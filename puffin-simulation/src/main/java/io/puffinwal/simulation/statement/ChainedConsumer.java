@@ -117,4 +117,9 @@ final class ChainedConsumer {
                 .forEach(record -> committedIds.add(ChainedRecord.decode(record).id())),
         _ -> {});
   }
+
+  @Override
+  public String toString() {
+    return "consumer=%s process=%s".formatted(name, application.process());
+  }
 }

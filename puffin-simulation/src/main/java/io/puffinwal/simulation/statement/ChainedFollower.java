@@ -32,6 +32,10 @@ final class ChainedFollower implements Flow.Subscriber<List<LogRecord>> {
     return !hasFailed && lastId != UNKNOWN_ID && lastId != recordId;
   }
 
+  long getLastId() {
+    return lastId;
+  }
+
   void startTail(long startSequence) {
     application.client().openReader(logName).tailRecords(startSequence).subscribe(this);
   }
@@ -91,5 +95,10 @@ final class ChainedFollower implements Flow.Subscriber<List<LogRecord>> {
   @Override
   public void onComplete() {
     context.require(false, "A tail has completed: log=" + logName);
+  }
+
+  @Override
+  public String toString() {
+    return "log=%s lastId=%d process=%s".formatted(logName, lastId, application.process());
   }
 }

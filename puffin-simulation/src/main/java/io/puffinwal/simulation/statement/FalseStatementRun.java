@@ -220,27 +220,43 @@ public final class FalseStatementRun {
         () -> finalIds.values().stream().allMatch(newConsumer::hasReceived), RECOVERY_TIMEOUT);
     finalIds.values().removeIf(id -> !newConsumer.hasReceived(id));
     scheduler.writeTrace("readable final records:", finalIds, "of", logNames);
-    scheduler.runUntil(() -> findLaggingLog(finalIds) == null, Duration.ofSeconds(90));
-    String laggingLog = findLaggingLog(finalIds);
-    if (laggingLog != null) {
+    scheduler.runUntil(
+        () -> findLaggingReader(finalIds, newConsumer) == null, Duration.ofSeconds(90));
+    String laggingReader = findLaggingReader(finalIds, newConsumer);
+    if (laggingReader != null) {
       throw new Violation(
           Invariant.NO_SKIPPED_RECORD,
-          "A consumer or a running tail has not received the final record: log=" + laggingLog,
+          "A reader has neither failed nor received the final record: " + laggingReader,
           null);
     }
   }
 
-  private @Nullable String findLaggingLog(Map<String, Long> finalIds) {
+  private @Nullable String findLaggingReader(
+      Map<String, Long> finalIds, ChainedConsumer newConsumer) {
     for (Map.Entry<String, Long> last : finalIds.entrySet()) {
-      if (consumers.stream().anyMatch(consumer -> !consumer.hasReceived(last.getValue()))
-          || tails.stream()
-              .anyMatch(
-                  tail ->
-                      tail.getLogName().equals(last.getKey()) && tail.isBehind(last.getValue()))) {
-        return last.getKey();
+      for (ChainedConsumer consumer : consumers) {
+        if (!consumer.hasReceived(last.getValue())) {
+          return consumer + " log=" + last.getKey();
+        }
+      }
+      for (ChainedFollower tail : tails) {
+        if (tail.getLogName().equals(last.getKey())
+            && tail.isBehind(last.getValue())
+            && !isAtReleasedRecord(tail, last.getValue(), newConsumer)) {
+          return tail.toString();
+        }
       }
     }
     return null;
+  }
+
+  /** A lost truncation makes the log list released records again, for which a tail waits. */
+  private boolean isAtReleasedRecord(
+      ChainedFollower tail, long finalId, ChainedConsumer newConsumer) {
+    long nextId = context.findSuccessorId(tail.getLastId(), finalId);
+    return context.rollbackCount > 0
+        && nextId != ChainedRecord.NO_ID
+        && !newConsumer.hasReceived(nextId);
   }
 
   private void runForRandomTime(long minMillis, long maxMillis) {

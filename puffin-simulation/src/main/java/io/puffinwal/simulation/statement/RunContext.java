@@ -35,7 +35,8 @@ final class RunContext {
   /** While it is true, applications start no open, takeover, truncation or append of their own. */
   boolean isQuiescent;
 
-  private long lastRecordId = ChainedRecord.NO_ID;
+  /** The index of a record is its id minus 1. */
+  private final List<ChainedRecord> records = new ArrayList<>();
 
   RunContext(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -58,7 +59,17 @@ final class RunContext {
   }
 
   ChainedRecord createRecord(long predecessorId) {
-    return new ChainedRecord(++lastRecordId, predecessorId);
+    records.add(new ChainedRecord(records.size() + 1, predecessorId));
+    return records.getLast();
+  }
+
+  /** Returns the record after {@code id} in the chain that ends at {@code lastId}, or NO_ID. */
+  long findSuccessorId(long id, long lastId) {
+    long current = lastId;
+    while (current != ChainedRecord.NO_ID && records.get((int) current - 1).predecessorId() != id) {
+      current = records.get((int) current - 1).predecessorId();
+    }
+    return current;
   }
 
   /** Runs {@code task} in {@code application} after a random delay of up to {@code maxMillis}. */

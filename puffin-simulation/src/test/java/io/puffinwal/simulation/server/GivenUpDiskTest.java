@@ -4,26 +4,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.cluster.ConsumerRegistry;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
-import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.message.ResetConsumers;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.StoreCursorsResponse;
@@ -47,10 +49,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** R22: the segments that only the metadata on a given-up disk may list. */
+/** R22 and R26: the segments, readers and writers of logs after an operator has given up a disk. */
 class GivenUpDiskTest extends RebuildFixture {
   private static final QuorumLogId UNLISTED_ID = new QuorumLogId(LogName.of("log-0"), 0, 1, 7);
   private static final Duration COLLECTION_DURATION = Duration.ofSeconds(30);
@@ -105,7 +107,7 @@ class GivenUpDiskTest extends RebuildFixture {
     String name = findLog(0);
     assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
 
-    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
+    assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("replacement");
   }
 
   @Test
@@ -177,123 +179,209 @@ class GivenUpDiskTest extends RebuildFixture {
     assertThat(listPayloads(pollPages(consumer))).containsExactly("next");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The commit has no epoch, and the open has not seen it",
-      withExceptions = AssertionError.class)
-  void commitAfterTheNextOpenSkipsNoReplacement() {
-    LogConsumer consumer = loseDeliveredRecord(/* isCommitted= */ false);
-    consumer.close();
-    String name = findLog(0);
-    assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
-
-    storeCursor(name, 2, /* epoch= */ 0, IntStream.range(0, 3));
-
-    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The commit has no epoch, and the open has not seen it",
-      withExceptions = AssertionError.class)
-  void cursorOfAVoterThatMissedTheNextOpenSkipsNoReplacement() {
+  /** A cursor that was stored at feature level 5 has no epoch. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void commitAfterTheNextOpenSkipsNoReplacement(boolean hasEpoch, boolean opensAgain) {
     loseDeliveredRecord(/* isCommitted= */ false).close();
     String name = findLog(0);
-    String nodeId = getVoterId(0);
-    storeCursor(name, 2, /* epoch= */ 0, IntStream.of(0));
-    cluster.killNode(nodeId);
     assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
-
-    startNodes(List.of(nodeId));
-
-    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
-  }
-
-  /** With a later open, the replacement is in a range of the entry's history. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void taggedCursorOfALostRecordStopsTheNextInstance(boolean opensAgain) {
-    loseDeliveredRecord(/* isCommitted= */ true).close();
-    String name = findLog(0);
-    LogWriter writer = waitForResult(createClientWithoutResets().openWriter(name));
-    waitForResult(writer.appendRecord("replacement".getBytes(UTF_8)));
     if (opensAgain) {
       openAndAppend(name, "next");
     }
 
-    assertThatThrownBy(() -> pollPages(openConsumer(name)))
-        .hasMessageContaining("lost a committed record");
+    storeCursor(name, 2, hasEpoch ? lostEpoch : 0, IntStream.range(0, 3));
 
-    waitForResult(createClient().dropConsumer("warehouse"));
-    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
+    assertThat(listPayloads(pollPages(openConsumer(name)))).startsWith("replacement");
   }
 
-  @Test
-  void taggedCommitAfterTheNextOpenStopsTheNextInstance() {
-    loseDeliveredRecord(/* isCommitted= */ false).close();
-    String name = findLog(0);
-    assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
-
-    storeCursor(name, 2, lostEpoch, IntStream.range(0, 3));
-
-    assertThatThrownBy(() -> pollPages(openConsumer(name)))
-        .hasMessageContaining("lost a committed record");
-  }
-
-  @Test
-  void taggedCursorOfAVoterThatMissedTheNextOpenStopsTheNextInstance() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorOfAVoterThatMissedTheNextOpenSkipsNoReplacement(boolean hasEpoch) {
     loseDeliveredRecord(/* isCommitted= */ false).close();
     String name = findLog(0);
     String nodeId = getVoterId(0);
-    storeCursor(name, 2, lostEpoch, IntStream.of(0));
+    storeCursor(name, 2, hasEpoch ? lostEpoch : 0, IntStream.of(0));
     cluster.killNode(nodeId);
     assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
 
     startNodes(List.of(nodeId));
 
-    assertThatThrownBy(() -> pollPages(openConsumer(name)))
-        .hasMessageContaining("lost a committed record");
+    assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("replacement");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The replacement has the epoch of the lost record, and so its tag",
-      withExceptions = AssertionError.class)
-  void taggedCommitInARepeatedEpochStopsTheNextInstance() {
+  void commitInARepeatedEpochSkipsNoReplacement() {
     repeatLostEpochs(1).close();
     String name = findLog(0);
     long epoch = runClient(client -> client.openReader(name).getRange()).epoch();
 
     storeCursor(name, 2, epoch, IntStream.range(0, 2));
 
-    assertThatThrownBy(() -> pollPages(openConsumer(name)))
-        .hasMessageContaining("lost a committed record");
+    assertThat(listPayloads(pollPages(openConsumer(name)))).endsWith("replacement");
+  }
+
+  /** If the cursor released the truncated records, later opens would forget their epochs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorInAnArchivedEpochSkipsNoReplacement(boolean isTruncated) {
+    String name = storeLostCursorAtArchiveEnd(isTruncated);
+
+    assertThat(pollPages(openConsumer(name)).getFirst().records().getFirst().sequence())
+        .isEqualTo(1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The instance does not load the archive of the cursor's last record",
-      withExceptions = AssertionError.class)
-  void taggedCursorInAnArchivedEpochStopsTheNextInstance() {
-    String name = storeLostCursorAtArchiveEnd(/* isForgotten= */ false);
+  void commitOfAReplacementSupersedesAGreaterLostCursor() {
+    loseDeliveredRecords(5, /* isCommitted= */ true, this::createClient).close();
+    String name = findLog(0);
+    appendInPartition(0, name, "replacement");
+    LogConsumer consumer = openConsumer(name);
 
-    assertThatThrownBy(() -> pollPages(openConsumer(name)))
-        .hasMessageContaining("lost a committed record");
+    waitForResult(consumer.commitPages(pollPages(consumer)));
+
+    openAndAppend(name, "next");
+    assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("next");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The entry has no range for the cursor's last record",
-      withExceptions = AssertionError.class)
-  void taggedCursorInAForgottenEpochStopsTheNextInstance() {
-    String name = storeLostCursorAtArchiveEnd(/* isForgotten= */ true);
+  void lostPageOfAnEarlierInstanceCommitsNoReplacement() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    LogConsumer earlier = openConsumer(name);
+    List<LogPage> lostPages = new ArrayList<>();
+    loseWrites(
+        0,
+        () -> {
+          openAndAppend(name, "lost");
+          lostPages.addAll(pollPages(earlier));
+        });
+    openAndAppend(name, "replacement");
 
-    assertThatThrownBy(() -> pollPages(openConsumer(name)))
-        .hasMessageContaining("lost a committed record");
+    waitForResult(openConsumer(name).commitPages(lostPages));
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).endsWith("replacement");
+  }
+
+  @Test
+  void instanceThatHasDeliveredNoLostRecordReceivesTheReplacement() {
+    loseDeliveredRecord(/* isCommitted= */ true).close();
+    String name = findLog(0);
+    LogConsumer consumer = openConsumer(name);
+    assertThat(pollPages(consumer)).isEmpty();
+
+    appendInPartition(0, name, "replacement");
+
+    assertThat(listPayloads(pollPages(consumer))).containsExactly("replacement");
+  }
+
+  @Test
+  void lostCursorReleasesNoReplacement() {
+    loseDeliveredRecord(/* isCommitted= */ true).close();
+    String name = findLog(0);
+    LogWriter writer = waitForResult(createClient().openWriter(name));
+    waitForResult(writer.appendRecord("replacement".getBytes(UTF_8)));
+
+    waitForResult(writer.truncateLog(2));
+    cluster.runFor(COLLECTION_DURATION);
+
+    assertThat(waitForResult(createClient().listLogCursors(name)))
+        .map(ConsumerCursor::sequence)
+        .containsExactly(1L);
+    assertThatThrownBy(() -> waitForResult(writer.deleteLog())).hasMessageContaining("warehouse");
+    assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("replacement");
+  }
+
+  /** The log's end after the loss is not below the cursor, so only the epoch reveals the loss. */
+  @Test
+  void consumerReceivesAnUncommittedRecordThatALostOpenHadDiscarded() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    SimulatedProcess process = cluster.createProcess("writer");
+    LogWriter writer = waitForResult(createClient(process, 64).openWriter(name));
+    waitForResult(writer.appendRecord("committed".getBytes(UTF_8)));
+    LogConsumer consumer = openConsumer(name);
+    loseWrites(
+        0,
+        () -> {
+          String holderId = getVoterId(1);
+          cluster.cutLinks((from, to) -> from.equals("writer") && !to.equals(holderId));
+          var _ = writer.appendRecord("uncommitted".getBytes(UTF_8));
+          cluster.runFor(Duration.ofMillis(20));
+          process.pause();
+        },
+        () -> {
+          assertThat(openAndAppend(name, "lost")).isEqualTo(2);
+          assertThat(listPayloads(pollPages(consumer))).endsWith("lost");
+        });
+    consumer.close();
+    // The lost open and this one have the same epoch.
+    assertThat(openAndAppend(name, "next")).isEqualTo(3);
+
+    storeCursor(name, 3, writer.getEpoch() + 1, IntStream.range(0, 2));
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).endsWith("uncommitted", "next");
+  }
+
+  /** The writer's entry is in partition 0, and its records are in partition 1. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void writerFailsAfterTheLossOfItsEntryOrItsRecords(int lostPartition) {
+    startCluster(1, 2);
+    String name = findLog(0);
+    openConsumer(name).close();
+    PuffinClient client = createClient();
+    List<LogWriter> writers = new ArrayList<>(List.of(openInPartition(client, 1, name)));
+    loseWrites(
+        lostPartition,
+        () -> {
+          if (lostPartition == 0) {
+            writers.add(waitForResult(client.openWriter(name)));
+          }
+          waitForResult(writers.getLast().appendRecord("lost".getBytes(UTF_8)));
+        });
+
+    CompletableFuture<Long> append = writers.getLast().appendRecord("next".getBytes(UTF_8));
+
+    assertThat(waitForResult(writers.getLast().waitForTermination()))
+        .hasMessageContaining("lost acknowledged writes");
+    assertThat(append).isCompletedExceptionally();
+  }
+
+  @Test
+  void featureLevel5StoresOnlyTheFormatsOfItsRelease() {
+    startCluster(1, 1);
+    cluster.changeState(state -> state.withFeatureLevel(Release.MIN_FEATURE_LEVEL));
+    killNodes(List.of("a0", "b0"));
+    startNodes(List.of("a0"));
+    declareGone("b0", "a0");
+    String name = findLog(0);
+    LogConsumer consumer = openConsumer(name);
+
+    waitForResult(consumer.commitPages(pollPages(consumer)));
+
+    assertThat(cluster.getState().historyNumber()).isZero();
+    long id = cluster.getState().consumers().listByName("warehouse").getFirst().getId();
+    assertThat(readMetadataLog(name).cursors())
+        .isEqualTo(Cursors.ofLevel5(id, new LogPosition(0, 1, 1)));
+  }
+
+  @Test
+  void writerContinuesAfterATrueStatement() {
+    startCluster(1, 1);
+    LogWriter writer = waitForResult(createClient().openWriter(findLog(0)));
+    waitForResult(writer.appendRecord("first".getBytes(UTF_8)));
+    killNodes(List.of("a0", "b0"));
+    startNodes(List.of("a0"));
+
+    declareGone("b0", "a0");
+
+    assertThat(cluster.getState().historyNumber()).isPositive();
+    assertThat(waitForResult(writer.appendRecord("next".getBytes(UTF_8)))).isEqualTo(2);
   }
 
   /** Returns the log's name. An instance loads the archive of the cursor's next record. */
-  private String storeLostCursorAtArchiveEnd(boolean isForgotten) {
+  private String storeLostCursorAtArchiveEnd(boolean isTruncated) {
     int lostRecordCount = 60;
     loseDeliveredRecords(
             lostRecordCount, /* isCommitted= */ false, this::createShortRetentionClient)
@@ -306,13 +394,10 @@ class GivenUpDiskTest extends RebuildFixture {
       throw new IllegalStateException("Archive ends after the lost records: archive=" + archive);
     }
     storeCursor(name, archive.endSequence(), lostEpoch, IntStream.range(0, 3));
-    if (isForgotten) {
+    if (isTruncated) {
       waitForResult(waitForResult(client.openWriter(name)).truncateLog(archive.endSequence()));
       cluster.runFor(COLLECTION_DURATION);
       writeEpochs(client, name, 300);
-      if (readHistory(name).oldestResolvableEpoch() <= archive.lastEpoch()) {
-        throw new IllegalStateException("Archive is not forgotten: archive=" + archive);
-      }
     }
     return name;
   }
@@ -349,9 +434,6 @@ class GivenUpDiskTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The takeover stops the tail, whose new query alone detects the loss",
-      withExceptions = AssertionError.class)
   void standbyFailsIfItsOpenPrecedesItsNewQuery() {
     startCluster(1, 1);
     String name = findLog(0);
@@ -450,40 +532,6 @@ class GivenUpDiskTest extends RebuildFixture {
     assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("next");
   }
 
-  /** The cursor exceeds the end that the writer's open settled, but not the log's end. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void falseClaimOfALostRecordResetsNoConsumer(boolean opensAgain) {
-    startCluster(1, 2);
-    String name = findLog(0);
-    LogWriter writer = openInPartition(createClient(), 1, name);
-    LogConsumer consumer = openConsumer(name);
-    waitForResult(writer.appendRecord("committed".getBytes(UTF_8)));
-    waitForResult(consumer.commitPages(pollPages(consumer)));
-    if (opensAgain) {
-      writer = openInPartition(createClient(), 1, name);
-    }
-    ConsumerRegistry expectedRegistry = cluster.getState().consumers();
-    var request =
-        new ResetConsumers(
-            cluster.getState().getMetadataLogId(LogName.of(name)),
-            expectedRegistry.listByName("warehouse").getFirst().ids());
-
-    for (String nodeId : nodeIds) {
-      RawClient faultyWriter = new RawClient(cluster.getNode(nodeId), "writer");
-      faultyWriter.sendRequest(2, request);
-      cluster.runFor(Duration.ofSeconds(1));
-      assertThat(cluster.getState().consumers()).isEqualTo(expectedRegistry);
-      assertThat(faultyWriter.getLastResponse())
-          .isInstanceOfSatisfying(
-              Failure.class,
-              failure -> assertThat(failure.code()).isEqualTo(Failure.Code.UNAVAILABLE));
-    }
-
-    waitForResult(writer.appendRecord("next".getBytes(UTF_8)));
-    assertThat(listPayloads(pollPages(consumer))).containsExactly("next");
-  }
-
   /** Returns a stopped former member of a partition that lacks record 0 of {@code segmentId}. */
   private String drainGivenUpNode(QuorumLogId segmentId) {
     startCluster(1, 2);
@@ -551,15 +599,6 @@ class GivenUpDiskTest extends RebuildFixture {
           assertThat(listPayloads(pollPages(consumer))).endsWith("lost");
         });
     return consumer;
-  }
-
-  /** Returns a client whose {@link ResetConsumers} requests name no consumer. */
-  private PuffinClient createClientWithoutResets() {
-    return createInterceptedClient(
-        request ->
-            request instanceof ResetConsumers reset
-                ? new ResetConsumers(reset.id(), List.of())
-                : request);
   }
 
   /** {@code interceptor} replaces each request, or returns null to drop it. */
@@ -639,11 +678,15 @@ class GivenUpDiskTest extends RebuildFixture {
   }
 
   private EpochHistory readHistory(String name) {
+    return MetadataEntryCodec.decode(readMetadataLog(name).copyEntryPayload()).history();
+  }
+
+  private ReplicaState readMetadataLog(String name) {
     cluster.runFor(SETTLING_DURATION);
     QuorumLogId id = cluster.getState().getMetadataLogId(LogName.of(name));
     return cluster.getNode(getVoterId(0)).getStore().listLogs().stream()
         .filter(log -> log.getId().equals(id))
-        .map(log -> MetadataEntryCodec.decode(log.getState().copyEntryPayload()).history())
+        .map(log -> log.getState())
         .findFirst()
         .orElseThrow();
   }
@@ -658,7 +701,7 @@ class GivenUpDiskTest extends RebuildFixture {
   private void storeCursor(String name, long sequence, long epoch, IntStream zoneIndexes) {
     var request =
         new StoreCursors(
-            0, consumerId, List.of(new StoreCursors.Cursor(LogName.of(name), sequence, epoch)));
+            0, consumerId, List.of(new StoreCursors.Cursor(LogName.of(name), sequence, epoch, 0)));
     zoneIndexes.forEach(
         zoneIndex -> {
           var client = new RawClient(cluster.getNode(getVoterId(zoneIndex)), "");
@@ -700,10 +743,16 @@ class GivenUpDiskTest extends RebuildFixture {
 
   /** The statement about the restored disk is false, so {@code partition} loses the writes. */
   private void loseWrites(int partition, Runnable runWrites) {
+    loseWrites(partition, () -> {}, runWrites);
+  }
+
+  /** {@code beforeSnapshot} runs while the metadata store is down and all nodes are up. */
+  private void loseWrites(int partition, Runnable beforeSnapshot, Runnable runWrites) {
     List<String> holderIds =
         cluster.getState().getMembership(partition).members().stream().map(Member::nodeId).toList();
     cluster.runFor(SETTLING_DURATION);
     Runnable endOutage = cluster.metadata.addOutage(_ -> true);
+    beforeSnapshot.run();
     cluster.killNode(holderIds.get(1));
     MemoryDisk.Snapshot snapshot = cluster.getNode(holderIds.get(0)).getDisk().createSnapshot();
     runWrites.run();

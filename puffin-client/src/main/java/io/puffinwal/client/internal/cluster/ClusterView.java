@@ -448,6 +448,7 @@ public final class ClusterView implements ChannelListener {
     if (isClosed || (state != null && newState.version() <= state.version())) {
       return;
     }
+    boolean isNewHistory = state != null && state.historyNumber() != newState.historyNumber();
     state = newState;
     tombstoneGeneration = newState.tombstoneGeneration();
     newestState.updateAndGet(
@@ -459,6 +460,10 @@ public final class ClusterView implements ChannelListener {
     currentPool.raiseQueueBudget(settings.maxPendingBytes() / 8);
     currentPool.updateState(newState);
     routedState = newState;
+    if (isNewHistory) {
+      // Writers must stop before their calls reach the voters that may have lost state.
+      notifyWatchers(Watcher::handleHistoryChange);
+    }
     calls.updateRoutes();
     notifyWatchers(Watcher::handleStateChange);
     List<Runnable> tasks = List.copyOf(waitingTasks);

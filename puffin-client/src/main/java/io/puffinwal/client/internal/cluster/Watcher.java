@@ -10,6 +10,9 @@ public interface Watcher {
   /** Called after the cluster state and all routes have been replaced. */
   default void handleStateChange() {}
 
+  /** R26: called before {@link #handleStateChange} if the new state has another history number. */
+  default void handleHistoryChange() {}
+
   /** Called after {@code channel} has connected again; earlier messages to it may be lost. */
   default void handleReconnect(NodeChannel channel) {}
 

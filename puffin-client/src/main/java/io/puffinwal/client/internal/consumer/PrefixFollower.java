@@ -12,6 +12,7 @@ import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.message.WatchLogs;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,20 +64,14 @@ final class PrefixFollower implements PartitionWatch.Listener {
     }
   }
 
-  /** Returns the cursor of {@code logName} if its records below {@code sequence} were read. */
-  CursorWriter.@Nullable LogCursor findCursor(String logName, long sequence) {
+  /** Returns the advance to {@code sequence}, or null unless the log's tail has reached it. */
+  CursorWriter.@Nullable Advance findAdvance(String logName, long sequence) {
     FollowedLog followed = logs.get(logName);
-    return followed != null && sequence <= followed.getNextSequence() ? followed.cursor : null;
-  }
-
-  /**
-   * Returns the epoch of a record that this instance has delivered, or 0 if it is unknown. A
-   * committed page's own epoch is no evidence, because an application can construct it.
-   */
-  long findDeliveredEpoch(String logName, long sequence) {
-    FollowedLog followed = logs.get(logName);
-    LogTail tail = followed == null ? null : followed.tail;
-    return tail == null ? 0 : tail.findDeliveredEpoch(sequence);
+    if (followed == null || followed.tail == null) {
+      return null;
+    }
+    LogPosition position = followed.tail.findPosition(sequence);
+    return position == null ? null : new CursorWriter.Advance(followed.cursor, position);
   }
 
   @Override
@@ -115,8 +111,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
     private final CursorWriter.LogCursor cursor;
     private final Backoff backoff = new Backoff(Duration.ofMillis(1), Duration.ofSeconds(1));
     private @Nullable LogTail tail;
-    private Cursors.Cursor storedCursor = Cursors.Cursor.NONE;
-    private long startSequence;
+    private LogPosition startPosition = LogPosition.START;
     private boolean hasFailed;
 
     /** Whether the metadata log may have changed since its last read started. */
@@ -131,8 +126,8 @@ final class PrefixFollower implements PartitionWatch.Listener {
       cursor = new CursorWriter.LogCursor(name);
     }
 
-    long getNextSequence() {
-      return Math.max(startSequence, tail == null ? 0 : tail.getNextSequence());
+    private LogPosition getDeliveredPosition() {
+      return tail == null ? LogPosition.START : tail.getDeliveredPosition();
     }
 
     void cancelTail() {
@@ -162,31 +157,50 @@ final class PrefixFollower implements PartitionWatch.Listener {
       if (entry == null) {
         return;
       }
-      if (metadataLog.cursors().getSequence(List.of(consumer.getId())) > 0) {
+      if (metadataLog.cursors().getPosition(List.of(consumer.getId())).sequence() > 0) {
         cursor.markStored();
       }
-      startSequence =
-          Math.max(getNextSequence(), metadataLog.cursors().getSequence(consumer.ids()));
-      storedCursor = metadataLog.cursors().getCursor(consumer.ids());
-      long removalVersion = metadataLog.cursors().getRemovalVersion();
-      if (metadataLog.commit().end() == 0 && entry.retainedSequence() > startSequence) {
-        // An import's first sequence is not final until an entry has committed.
+      Cursors cursors = metadataLog.cursors();
+      // An import's first sequence is not final until an entry has committed.
+      boolean isStartUnproven =
+          metadataLog.commit().end() == 0
+              && streamPositions(cursors).allMatch(at -> at.sequence() < entry.retainedSequence());
+      // Only an entry that is read after a cursor proves that the cursor's records are lost.
+      if (isStartUnproven || !streamPositions(cursors).allMatch(entry::containsPosition)) {
         reader
             .reads()
-            .queryLog(
-                scope,
-                name,
-                LogQuery.Goal.ENTRY,
-                view -> skipReleased(view.entry(), removalVersion));
+            .queryLog(scope, name, LogQuery.Goal.ENTRY, view -> findStart(view.entry(), cursors));
       } else {
-        skipReleased(entry, removalVersion);
+        findStart(entry, cursors);
       }
     }
 
-    private void skipReleased(MetadataEntry entry, long removalVersion) {
-      LongConsumer onStored = stored -> skipTo(stored, removalVersion);
+    /** Returns the positions below which this instance need not deliver a record. */
+    private Stream<LogPosition> streamPositions(Cursors cursors) {
+      return Stream.of(getDeliveredPosition(), startPosition, cursors.getPosition(consumer.ids()));
+    }
+
+    /**
+     * R26: a cursor that counts lost records moves back. An instance that has delivered them fails
+     * instead, because a commit by sequence could no longer tell them from their replacements.
+     */
+    private void findStart(MetadataEntry entry, Cursors cursors) {
+      LogPosition delivered = getDeliveredPosition();
+      if (!entry.containsPosition(delivered)) {
+        scope.fail(
+            new ClosedException(
+                "Consumer stopped, because its log has lost a delivered record: logName=%s sequence=%d epoch=%d. Open it again, to receive the records that replace the lost ones."
+                    .formatted(logName, delivered.sequence() - 1, delivered.epoch())));
+        return;
+      }
+      startPosition =
+          streamPositions(cursors)
+              .map(entry::rewindPosition)
+              .reduce(LogPosition::max)
+              .orElseThrow();
+      LongConsumer onStored = stored -> skipTo(entry, stored, cursors.getRemovalVersion());
       if (hasFailed) {
-        reader.findStoredSequence(scope, name, entry, startSequence, onStored);
+        reader.findStoredSequence(scope, name, entry, startPosition.sequence(), onStored);
       } else {
         onStored.accept(entry.retainedSequence());
       }
@@ -196,26 +210,29 @@ final class PrefixFollower implements PartitionWatch.Listener {
      * R26: this consumer's drop may have released the skipped records, or removed its cursor. It
      * must then fail, and neither skip nor repeat a record.
      */
-    private void skipTo(long storedSequence, long removalVersion) {
-      if (storedSequence > startSequence || removalVersion > 0) {
-        startSequence = Math.max(startSequence, storedSequence);
-        registration.confirmRegistration(removalVersion, this::startTail);
+    private void skipTo(MetadataEntry entry, long storedSequence, long removalVersion) {
+      boolean skipsRecords = storedSequence > startPosition.sequence();
+      if (skipsRecords) {
+        startPosition = entry.findPosition(storedSequence);
+      }
+      if (skipsRecords || removalVersion > 0) {
+        registration.confirmRegistration(removalVersion, () -> startTail(entry));
       } else {
-        startTail();
+        startTail(entry);
       }
     }
 
-    private void startTail() {
+    private void startTail(MetadataEntry entry) {
       if (scope.isEnded()) {
         return;
       }
-      long sequence = startSequence;
+      long sequence = startPosition.sequence();
       var newTail =
           new LogTail(
               logName,
-              sequence,
-              storedCursor,
-              tail,
+              entry,
+              startPosition,
+              getDeliveredPosition(),
               buffer,
               cause -> dispatcher.tryExecute(() -> handleTailEnd(cause)));
       tail = newTail;
@@ -229,7 +246,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
           || cause instanceof TruncatedException
           || cause instanceof LogNotFoundException) {
         hasFailed = true;
-        if (getNextSequence() > startSequence) {
+        if (getDeliveredPosition().sequence() > startPosition.sequence()) {
           backoff.resetDelay();
         }
         backoff.scheduleRetry(cluster.getLoop(), this::readMetadataLog);

@@ -10,7 +10,10 @@ import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.internal.cluster.ClientFuture;
+import io.puffinwal.client.internal.reader.RecordPositions;
 import io.puffinwal.client.internal.writer.PendingRelease;
+import io.puffinwal.protocol.LogPosition;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -41,6 +44,7 @@ public final class Standby implements LogStandby {
       abort.thenApply(aborted -> UNREACHABLE_SEQUENCE);
   private final AtomicBoolean isTakingOver = new AtomicBoolean();
   private volatile long nextSequence;
+  private volatile LogPosition deliveredPosition = LogPosition.START;
 
   /** Completes and is replaced after each page. Fails for good when the standby has ended. */
   private volatile CompletableFuture<Void> nextDelivery = new ClientFuture<>();
@@ -111,7 +115,7 @@ public final class Standby implements LogStandby {
             .handle((writer, failure) -> true)
             .thenCompose(stopped -> tailEnd)
             .thenCompose(ended -> open)
-            .thenCompose(this::replayRemainder);
+            .thenCompose(writer -> replayRemainder(writer, pendingRelease.getOpenedEntry()));
     return WriterFutures.forwardWriter(
         takeover.whenComplete(
             (writer, failure) -> {
@@ -127,7 +131,14 @@ public final class Standby implements LogStandby {
     abort.complete(true);
   }
 
-  private CompletableFuture<LogWriter> replayRemainder(LogWriter writer) {
+  private CompletableFuture<LogWriter> replayRemainder(LogWriter writer, MetadataEntry entry) {
+    // R26: the open may have stopped the tail before that has noticed the loss.
+    LogPosition position = deliveredPosition;
+    if (position.historyNumber() < entry.getHistoryNumber() && !entry.containsPosition(position)) {
+      throw new ClosedException(
+          "Standby stopped, because its log has lost a delivered record: logName=%s sequence=%d epoch=%d. Replay the log to rebuild the state."
+              .formatted(name, position.sequence() - 1, position.epoch()));
+    }
     long settledEnd = writer.getSettledEndSequence();
     if (nextSequence == settledEnd) {
       return CompletableFuture.completedFuture(writer);
@@ -154,7 +165,8 @@ public final class Standby implements LogStandby {
 
   private void deliverPage(List<LogRecord> page) {
     pageHandler.accept(page);
-    nextSequence = page.get(page.size() - 1).sequence() + 1;
+    deliveredPosition = RecordPositions.getEndPosition(page);
+    nextSequence = deliveredPosition.sequence();
     CompletableFuture<Void> delivery = nextDelivery;
     nextDelivery = new ClientFuture<>();
     delivery.complete(null);

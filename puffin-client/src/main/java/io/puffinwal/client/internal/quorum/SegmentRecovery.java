@@ -50,6 +50,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
   private EventLoop.@Nullable Timer unanimityTimer;
   private boolean hasUnanimityTimedOut;
   private boolean isMarkerRequired;
+  private Runnable onLoss = () -> {};
   private @Nullable MarkerCall markerCall;
 
   /** The shortest tail that any quorum of the grants so far determines. */
@@ -76,6 +77,11 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
   /** R29: makes the final position one of the seal's epoch, which no other recovery has. */
   public void requireMarker() {
     isMarkerRequired = true;
+  }
+
+  /** Runs {@code listener} if a quorum lacks committed records, which blocks the recovery. */
+  public void setLossListener(Runnable listener) {
+    onLoss = listener;
   }
 
   /** R28: once the tail is settled, none of the segment's records has a greater timestamp. */
@@ -221,6 +227,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
       scope.recordProblem(
           "a majority has lost committed records: segment=%s end=%d commit=%s"
               .formatted(id, shortestEnd, commit));
+      onLoss.run();
       return;
     }
     int holderZones = 0;

@@ -14,6 +14,7 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.client.internal.quorum.SubscriptionTable;
@@ -79,7 +80,13 @@ public final class ReadService {
             cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), RESERVE_SLOT_COUNT));
 
     cluster.addWatcher(subscriptions);
-    cluster.addWatcher(new GivenUpDiskWatcher(cluster, streams));
+    cluster.addWatcher(
+        new Watcher() {
+          @Override
+          public void handleHistoryChange() {
+            List.copyOf(streams).forEach(RecordStream::restartTail);
+          }
+        });
   }
 
   public SubscriptionTable getSubscriptions() {
@@ -376,14 +383,21 @@ public final class ReadService {
     return new PageFetcher(cluster, scheduler, scope, request, requester, onRecords, onDiscarded);
   }
 
-  public List<LogRecord> convertRecords(LogName name, Segment segment, RecordBatch batch) {
+  /** {@code entry} must not precede the epoch of {@code segment}. */
+  public List<LogRecord> convertRecords(
+      LogName name, MetadataEntry entry, Segment segment, RecordBatch batch) {
+    long historyNumber = entry.findHistoryNumber(segment.startSequence());
     List<LogRecord> records = new ArrayList<>(batch.count());
     batch.copyRecords(
         segment.getId(name).getTimestampBytes(),
         (index, payload, timestampMillis) ->
             records.add(
                 new LogRecord(
-                    segment.startSequence() + index, segment.epoch(), payload, timestampMillis)));
+                    segment.startSequence() + index,
+                    segment.epoch(),
+                    payload,
+                    timestampMillis,
+                    historyNumber)));
     cluster.getCounters().add(Counters.Name.READ_RECORDS, records.size());
     return Collections.unmodifiableList(records);
   }
@@ -431,7 +445,7 @@ public final class ReadService {
                       page,
                       request,
                       scheduler.getInFlightBytes().createRequester(),
-                      batch -> onRecords.accept(convertRecords(name, segment, batch)),
+                      batch -> onRecords.accept(convertRecords(name, view.entry(), segment, batch)),
                       retry)
                   .startRead();
             }

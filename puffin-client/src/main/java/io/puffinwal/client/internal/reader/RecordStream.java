@@ -12,13 +12,13 @@ import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.DeferredSubscriber;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.runtime.AsyncSemaphore.Permit;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
@@ -67,10 +67,11 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
    */
   private boolean isStalled;
 
-  /** Tracks every stream, but ends only a tail that has restarted. A consumer has its own. */
-  private LostRecordDetector lossDetector = new LostRecordDetector();
+  /** R26: the position after the last received record, or else a consumer's start position. */
+  private LogPosition position;
 
-  private boolean hasRestarted;
+  /** The entry of the greatest epoch since the last restart. A view may return to an older one. */
+  private MetadataEntry latestEntry = MetadataEntry.NONE;
 
   RecordStream(
       CallDispatcher dispatcher,
@@ -87,6 +88,8 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     this.subscriber = subscriber;
     retainedSubscriber = subscriber instanceof RetainedSubscriber retained ? retained : null;
     nextSequence = startSequence;
+    position =
+        retainedSubscriber == null ? LogPosition.START : retainedSubscriber.getStartPosition();
     prefetcher =
         new PagePrefetcher(
             service, name, this, isTailing ? SchedulingGroup.TAIL : SchedulingGroup.BULK);
@@ -194,6 +197,10 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     return nextSequence;
   }
 
+  MetadataEntry getLatestEntry() {
+    return latestEntry;
+  }
+
   /** Returns the latest view. Valid once the first query has returned. */
   LogView getView() {
     return requireNonNull(view);
@@ -217,13 +224,11 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   }
 
   /**
-   * Discards a tail's view if its metadata log is in {@code partitions}, because they may have lost
-   * the view's entry. A consumer starts another stream, and any other tail queries the log again.
+   * R26: discards a tail's view, whose entry may be lost. The next entry would then reuse its
+   * position, and no node would push it. A consumer starts another stream instead.
    */
-  void restartIfInPartitions(BitSet partitions) {
-    if (follower == null
-        || scope.isEnded()
-        || !partitions.get(service.getCluster().getState().getMetadataLogId(name).partition())) {
+  void restartTail() {
+    if (follower == null || scope.isEnded()) {
       return;
     }
     if (retainedSubscriber != null) {
@@ -233,8 +238,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     stopRequests();
     follower = new TailFollower(service, name, scope, this);
     view = null;
-    lossDetector = lossDetector.copyForRestart();
-    hasRestarted = true;
+    latestEntry = MetadataEntry.NONE;
     refreshView();
   }
 
@@ -332,7 +336,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     isStalled = false;
     nextSequence += records.size();
     if (!records.isEmpty()) {
-      lossDetector.setLastRecord(records.get(records.size() - 1));
+      position = RecordPositions.getEndPosition(records);
     }
     readyPages.add(new ReadyPage(records, charge));
   }
@@ -402,24 +406,27 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     }
   }
 
-  /** A tail would otherwise skip the records that replace the lost ones. */
+  /** R26: the stream would otherwise skip the records that replace the lost ones. */
   private boolean failIfRecordIsLost(LogView newView) {
-    PuffinException failure =
-        retainedSubscriber == null
-            ? findLossFailure(newView)
-            : retainedSubscriber.findLossFailure(newView.entry());
-    if (failure != null) {
-      fail(failure);
+    MetadataEntry entry = newView.entry();
+    if (entry.epoch() < latestEntry.epoch()) {
+      return false;
     }
-    return failure != null;
-  }
-
-  private @Nullable PuffinException findLossFailure(LogView newView) {
-    return lossDetector.detectLoss(newView.entry()) && hasRestarted && !newView.isDeleted()
-        ? new ClosedException(
-            "Tail stopped, because its log has lost a delivered record and assigns its sequence again: logName=%s sequence=%d epoch=%d. Replay the log to rebuild the state."
-                .formatted(name, lossDetector.getLastSequence(), lossDetector.getLastEpoch()))
-        : null;
+    if (!entry.containsPosition(position)) {
+      // A consumer decides itself whether it fails, when it starts the next stream.
+      fail(
+          retainedSubscriber != null
+              ? new UnavailableException("The log has lost records: logName=" + name)
+              : new ClosedException(
+                  "Read stopped, because its log has lost a delivered record: logName=%s sequence=%d epoch=%d. Replay the log to rebuild the state."
+                      .formatted(name, position.sequence() - 1, position.epoch())));
+      return true;
+    }
+    latestEntry = entry;
+    if (retainedSubscriber != null) {
+      retainedSubscriber.handleEntry(entry);
+    }
+    return false;
   }
 
   private void handleQueryResult(LogView result) {

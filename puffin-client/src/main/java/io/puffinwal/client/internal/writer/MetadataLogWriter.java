@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.writer;
 
+import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
@@ -230,6 +231,13 @@ final class MetadataLogWriter {
         .orElse(null);
   }
 
+  /** R26: returns the cause that stops this owner if nodes have lost what it has committed. */
+  ClosedException createLossFailure() {
+    return new ClosedException(
+        "Writer stopped, because its log has lost acknowledged writes: logName=%s epoch=%d. Open and replay the log to rebuild the state."
+            .formatted(metadataLogId.name(), commit.epoch()));
+  }
+
   void deleteObsoleteSegments() {
     cleaner.deleteSegments(committedEntry);
   }
@@ -253,11 +261,16 @@ final class MetadataLogWriter {
 
   /**
    * R25: the next entry includes every entry of this process, but none of a clone (R29). Returns
-   * false after failing the scope if the donor has one of those.
+   * false after failing the scope if the donor has one of those, or lacks the committed entry
+   * (R26).
    */
   private boolean checkDonor(List<Vote<StatusResponse>> grants) {
-    if (hasCloneEntry(StatusCall.selectDonor(grants))) {
+    ReplicaState donor = StatusCall.selectDonor(grants);
+    if (hasCloneEntry(donor)) {
       scope.fail(AppendCall.createFencedException(metadataLogId, commit.epoch(), 0));
+    } else if (commit.isAfter(donor.position())
+        || (commit.equals(donor.position()) && findOwnEntry(donor) == null)) {
+      scope.fail(createLossFailure());
     }
     return !scope.isEnded();
   }

@@ -114,6 +114,9 @@ public final class WriteService implements Watcher {
     Consumer<OpenedLog> onOpened =
         opened -> {
           operation.end();
+          if (release != null) {
+            release.setOpenedEntry(opened.entry());
+          }
           OwnedLog log = new OwnedLog(context, opened, this::removeLog);
           dispatcher.registerCall(log);
           logs.add(log);
@@ -161,6 +164,12 @@ public final class WriteService implements Watcher {
 
   @Override
   public void handleContinuityLoss() {
+    List.copyOf(logs).forEach(OwnedLog::suspend);
+  }
+
+  /** R26: the recovery of each writer finds out whether its entry and its records still exist. */
+  @Override
+  public void handleHistoryChange() {
     List.copyOf(logs).forEach(OwnedLog::suspend);
   }
 

@@ -180,6 +180,7 @@ final class WriterRecovery {
     SegmentRecovery recovery = new SegmentRecovery(cluster, attempt, seal, lease);
     segmentRecovery = recovery;
     recovery.requireMarker();
+    recovery.setLossListener(() -> attempt.fail(metadataLog.createLossFailure()));
     recovery.start();
     long committedCount =
         (segment.isClosed() ? segment.endSequence() : queue.getCommittedEnd())
@@ -249,7 +250,10 @@ final class WriterRecovery {
             // A successor may have truncated the records.
             lease.checkFencing();
             backoff.scheduleRetry(cluster.getLoop(), compareRest);
-          } else if (context.reads().convertRecords(id.name(), segment, batch).stream()
+          } else if (context
+              .reads()
+              .convertRecords(id.name(), metadataLog.getCommittedEntry(), segment, batch)
+              .stream()
               .allMatch(queue::commitIfEqual)) {
             compareRest.run();
           } else {
