@@ -1,0 +1,72 @@
+# History numbers
+
+Topic: consumers. Date: 2027-01-10. Result: After a false statement to `trust-disks`, readers fail or repeat records and skip none; one comparison replaces four mechanisms.
+
+## The problem
+
+A false statement loses acknowledged records and metadata entries. The next writer then assigns their sequences again, and often their epoch too. Release 0.3.1 inferred the loss in four ways:
+the opener compared cursors with its settled end and had nodes reset the consumer, cursors had a 16-bit tag of their epoch, running readers compared epochs and opener ids, and a watcher guessed from memberships that a disk was given up.
+All four relied on values that the loss repeats. Two known issues and seven expected failures remained.
+
+No seed could show this, because the oracle assumes that acknowledged records survive. So the simulation came first. With `--false-statements`, each payload names its predecessor, which makes "skipped" checkable without knowing what was lost.
+On the code of 0.3.1, 29 of 300 seeds failed: a consumer skipped a record in 5, a tail or standby in 10, and a reader never reached the last record in 14. The last figure includes an unknown number of false alarms, see below.
+
+## The design (R26)
+
+The cluster knows when a loss is possible: at the statement. So the statement raises a history number, as a promotion starts a timeline in PostgreSQL. The first open of a log under a number adds a boundary to its entry.
+A reader's position is the number and epoch of its last record, and its next sequence. `MetadataEntry.findCommonEnd` maps a position to the sequence up to which the log still has the reader's records.
+Resuming, releasing, deleting, listing and exporting all use that function.
+
+**A number and an epoch name one open.** An epoch repeats only if a quorum has lost its promise. Such a quorum includes a member that joined after the statement, and a client counts that member only by a state that has the new number.
+The grants therefore need no field for it. An open whose number changes between its grants and its settled end starts again, because it may need the new number while its grants are lost.
+
+**No skip.** One open defines one series of records, and closed ends are final. If the position's epoch is the one from which the boundary's open derived, both agree below the settled end. If it is a lost later epoch, both agree below the start of the
+surviving one. If the entry lacks the position's number, nothing is known and the result is 0.
+
+**No repetition after a true statement.** By R9, an open settles at or after every committed record, and derives from an entry that includes every epoch with such a record. So no position exceeds its limit.
+An entry that is older than a cursor gives too low a result. A node then only releases later, the cap ignores the result, and a consumer reads the entry again before it moves back.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Reset all consumers at every statement | It repeats records after true statements. [Tried before](cursors-beyond-the-end.md) |
+| Position of number and sequence; nodes refuse records for segments of an earlier number | The first design. It skips records, see below, and it adds a refusal to the append path |
+| Epochs that jump at a statement, as the only history | Applications choose epochs as fencing tokens |
+| The number and epoch of the entry under which a reader ran, not of its record | A second instance that lags would move the cursor back |
+| **Position of number, epoch and sequence; writers recover by themselves** (chosen) | Nodes and segments are unchanged |
+
+**Why the epoch is needed.** Let one voter hold uncommitted records 5 to 9 of epoch 1. Epoch 2 settles at 5 without it, and a consumer reads its records 5 to 7. The statement loses epoch 2, and the next open settles at 10 from that voter.
+The cursor 8 is below the boundary, although the consumer has never seen the present records 5 to 7. Refusing appends does not help, because they were stored before the statement.
+
+**Why the boundary has its own epoch.** Nodes accept the writes of a client whose state is stale, so a lost owner can overwrite the first entry of the new history. A later open then starts the same number again, at a greater epoch.
+
+**Why a running instance fails instead of moving back.** An application may commit a page that it has constructed from a sequence. After a repetition in one instance, that sequence could mean either record.
+Delivered records carry their number, so the lost pages of a failed instance commit no replacement when the next instance commits them.
+
+**Writers.** With the epoch in the position, readers are safe without any rule for writers. But a writer whose open was lost would keep acknowledging records that no entry lists. Writers therefore run the recovery of R29 when the number
+rises, and fail if their entry or their records are gone. This is no guarantee: appends are acknowledged until the writer receives the state.
+
+## Results
+
+| Code | Seeds | Failures |
+|---|---|---|
+| 0.3.1, false statements | 1050000000-1050000299 | 29 |
+| History numbers, false statements | 1050000000-1050001499 | 0 |
+| History numbers, ordinary seeds with the unchanged oracle | 1050010000-1050011199 | 0 |
+
+## Wrong guesses
+
+- The progress check first required every running tail to reach the last record. Two of 300 seeds failed with the fix. Their loss had undone a truncation whose records were already released, so the log listed records that no node had.
+  A tail waits there, and skips nothing. The check now exempts a tail whose next record a new consumer does not receive either, and the manual states the limit.
+- Tags could not be deleted entirely. During a rolling upgrade, nodes of both releases compare digests of their cursors, which would differ at every commit. At level 5, nodes still store the same tag, but nothing evaluates it.
+- A list type that carries the position of a page would have left `LogRecord` unchanged, but `LogPage` copies its list.
+
+## Cost and limits
+
+- A cursor takes 32 bytes of heap instead of 16. The cursors' budget was doubled, to half of the replicas' heap, so that an upgraded node admits as many.
+- Each statement costs a query per tail, and a recovery and a segment per active writer. An open with a fencing token that spans the statement fails like a timeout.
+- An entry grows by at most one boundary per statement.
+- At level 5, upgraded code has no protection, and a cursor of level 5 has no epoch until its next commit.
+- After a lost open, the consumer repeats the surviving epoch. A lost cursor is superseded only by a greater sequence or number, so that can recur until the consumer commits a record of the next open.
+- Two histories that both continue, after a fork or from a restored copy of a given-up disk, are not ordered by numbers. A resolved conflict still resets all cursors.
