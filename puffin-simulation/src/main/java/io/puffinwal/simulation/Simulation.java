@@ -13,6 +13,7 @@ import io.puffinwal.simulation.fault.RollingUpgrade;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.Oracle;
 import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.oracle.TimestampChecker;
 import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.runtime.Violation;
@@ -71,6 +72,9 @@ public final class Simulation {
             settings,
             NodeOverrides.NONE,
             new Installations(machineRandom, oldFraction, maxClockOffset));
+    if (settings.maxClockError() == 0) {
+      cluster.getNetwork().addObserver(new TimestampChecker(cluster.getOracle()));
+    }
     upgrade =
         oldFraction > 0 ? new RollingUpgrade(cluster, machineRandom, this::startClient) : null;
     RandomSource capRandom = new RandomSource(Wire.mixBits(seed));
