@@ -164,7 +164,14 @@ class WriterRecoveryScenarioTest extends Scenario {
 
     writers.forEach(each -> each.truncateLog(each.getCommittedEndSequence()));
 
-    appends.forEach(append -> waitUntil(append::isAcknowledged));
+    // Each expiry of tombstones admits some of the logs, in no particular order.
+    long deadlineNanos = scheduler.getNowNanos() + 2 * TIMEOUT.toNanos();
+    appends.removeIf(AppendHistory::isAcknowledged);
+    while (!appends.isEmpty()) {
+      waitUntil(() -> appends.stream().anyMatch(AppendHistory::isAcknowledged));
+      appends.removeIf(AppendHistory::isAcknowledged);
+    }
+    assertThat(scheduler.getNowNanos()).isLessThan(deadlineNanos);
   }
 
   @RepeatedTest(2)
