@@ -1,3 +1,5 @@
+Superseded by [cluster-clock](cluster-clock.md).
+
 # A clock fault during an open shifted the epoch's time
 
 2027-01-09. A lead of an independent tester (a model), reproduced in the simulator by a developer (a model).

@@ -1,3 +1,5 @@
+Superseded by [cluster-clock](cluster-clock.md).
+
 # The first appends after a clock fault had a wrong time
 
 2027-01-09. Found by independent testers (models), client part. [running-clocks](running-clocks.md) had left it open.

@@ -1,4 +1,4 @@
-Superseded in part by [held-appends](held-appends.md), which fixes the first appends after a suspension and after a step in a pause.
+Superseded by [cluster-clock](cluster-clock.md).
 
 # An open writer kept a wrong time
 

@@ -1,3 +1,5 @@
+Superseded by [cluster-clock](cluster-clock.md).
+
 # A slow open does not shift an epoch's time
 
 2027-01-09

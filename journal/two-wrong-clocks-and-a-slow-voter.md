@@ -1,3 +1,5 @@
+Superseded by [cluster-clock](cluster-clock.md).
+
 # A clock query waits for the deciding voter
 
 2027-01-09

@@ -1,3 +1,5 @@
+Superseded by [cluster-clock](cluster-clock.md).
+
 # An epoch takes the time of a majority of nodes
 
 2027-01-09

@@ -24,18 +24,24 @@ final class FutureTimestamps {
    * Returns {@code entry} with the bound that later timestamps must reach. Only a deleted log loses
    * a future bound, because a search by time needs the order of all records that a log has.
    */
-  static MetadataEntry limitBound(LogName name, MetadataEntry entry, Opening opening) {
-    if (entry.maxTimestampMillis() - opening.timeMillis() <= MAX_LEAD.toMillis()) {
-      return entry;
+  static MetadataEntry limitBound(MetadataEntry entry, Opening opening) {
+    return entry.isDeleted() && isAhead(entry, opening)
+        ? entry.withMaxTimestampMillis(opening.timeMillis())
+        : entry;
+  }
+
+  /** Logs a warning if the first entry of an epoch has a future bound. */
+  static void reportFutureBound(LogName name, MetadataEntry entry) {
+    if (isAhead(entry, entry.opening())) {
+      LOG.warn(
+          "Log has a future timestamp, which all its new records repeat: log={} timestamp={} clusterTime={}. To return to the cluster's time, save the log's state, delete the log and open it again.",
+          name,
+          Instant.ofEpochMilli(entry.maxTimestampMillis()),
+          Instant.ofEpochMilli(entry.opening().timeMillis()));
     }
-    if (entry.isDeleted()) {
-      return entry.withMaxTimestampMillis(opening.timeMillis());
-    }
-    LOG.warn(
-        "Log has a future timestamp, which all its new records repeat: log={} timestamp={} clusterTime={}. To return to the cluster's time, save the log's state, delete the log and open it again.",
-        name,
-        Instant.ofEpochMilli(entry.maxTimestampMillis()),
-        Instant.ofEpochMilli(opening.timeMillis()));
-    return entry;
+  }
+
+  private static boolean isAhead(MetadataEntry entry, Opening opening) {
+    return entry.maxTimestampMillis() - opening.timeMillis() > MAX_LEAD.toMillis();
   }
 }

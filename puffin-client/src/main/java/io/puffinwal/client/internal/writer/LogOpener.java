@@ -329,7 +329,7 @@ final class LogOpener {
       int partition = context.placement().choosePartition(metadataLogId);
       MetadataEntry next =
           cleaner
-              .removeDeleted(FutureTimestamps.limitBound(metadataLogId.name(), previous, opening))
+              .removeDeleted(FutureTimestamps.limitBound(previous, opening))
               .confirmTruncation(
                   segment == null ? 0 : segment.getTruncationPoint(end.truncationIndex()))
               .raiseTimestamp(segment == null ? 0 : tail.getMaxTimestampMillis())

@@ -114,6 +114,7 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     metadataLogId = log.metadataLogId();
     name = metadataLogId.name();
     epoch = log.entry().epoch();
+    FutureTimestamps.reportFutureBound(name, log.entry());
     queue =
         context
             .scheduler()
