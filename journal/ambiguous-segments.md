@@ -1,3 +1,5 @@
+Superseded by [cursors-after-a-lossless-fork](cursors-after-a-lossless-fork.md), which deletes these comparisons.
+
 # Reads returned the records of a history that was given up
 
 2027-01-09. Known since [unique segment ids](unique-segment-ids.md) (K10). Reproduced by an independent tester (a model), operator part.

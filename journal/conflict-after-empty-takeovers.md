@@ -1,3 +1,5 @@
+Superseded in part by [cursors-after-a-lossless-fork](cursors-after-a-lossless-fork.md): a join no longer checks open segments.
+
 # Takeovers without records hid a conflict
 
 2027-01-09. Known as a limit (K10). Reproduced by an independent tester (a model), operator part.

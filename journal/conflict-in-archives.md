@@ -1,3 +1,5 @@
+Superseded by [cursors-after-a-lossless-fork](cursors-after-a-lossless-fork.md), except for the segment that was closed without a marker.
+
 # Archives and takeovers hid a conflict
 
 2027-01-09. Known as a limit (K10) since [conflict-after-empty-takeovers](conflict-after-empty-takeovers.md). A developer (a model) reproduced all three cases in the simulator.

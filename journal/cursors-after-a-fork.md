@@ -1,3 +1,5 @@
+Superseded in part by [cursors-after-a-lossless-fork](cursors-after-a-lossless-fork.md): only a fork with a conflict resets the cursors.
+
 # A consumer skipped new records after an accepted fork
 
 2027-01-09. Found by an independent tester (a model), operator part.

@@ -1,3 +1,5 @@
+Superseded by [cursors-after-a-lossless-fork](cursors-after-a-lossless-fork.md), which deletes these comparisons.
+
 # An archive that could not be read at once hid a conflict
 
 2027-01-10. Known as a limit of [conflict-in-archives](conflict-in-archives.md), without a test. A developer (a model) reproduced each case in the simulator. All need a fault beyond the model.

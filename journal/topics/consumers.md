@@ -12,7 +12,7 @@
 | [cursors-beyond-the-end](../cursors-beyond-the-end.md) | 2027-01-09 | An open resets a consumer whose cursor exceeds the settled end | Holds; three cases are open without tags |
 | [cursor-epoch-tags](../cursor-epoch-tags.md) | 2027-01-10 | From level 5 on, a cursor has a tag of its last record's epoch | Holds; a repeated epoch is open |
 | [consumer-in-repeated-epoch](../consumer-in-repeated-epoch.md) | 2027-01-09 | A running consumer detects an epoch with two openers. Consumers, tails and standbys query their logs after `trust-disks` | Holds; open if a takeover precedes that query |
-| [cursors-after-a-lossless-fork](../cursors-after-a-lossless-fork.md) | 2027-01-09 | Keeping cursors after a fork by comparing member ids made consumers skip records | Open; the attempt was reverted |
+| [cursors-after-a-lossless-fork](../cursors-after-a-lossless-fork.md) | 2027-01-10 | The state records the write behind each partition's last join, so a lossless fork keeps its cursors | Holds |
 | [unverified-consumer-reset](../unverified-consumer-reset.md) | 2027-01-09 | A node resets a consumer only after quorum reads show its cursor beyond the end | Holds |
 | [cap-mean-record-size](../cap-mean-record-size.md) | 2027-01-09 | The cap and the limits measure held records instead of estimating them from a mean | Holds |
 | [cap-stale-cursors](../cap-stale-cursors.md) | 2027-01-09 | An expiry rests on cursors and trim indexes that a quorum confirms | Holds |

@@ -12,10 +12,10 @@
 | [rebuild-ends-restarted-node](../rebuild-ends-restarted-node.md) | 2027-01-09 | A rebuild waits for a node of 0.3.0 that has restarted in a fork | Holds |
 | [rebuild-ends-unreachable-node](../rebuild-ends-unreachable-node.md) | 2027-01-10 | A rebuild uses the latest start of an unreachable node in any history | Holds |
 | [rebuild-keeps-unsupported-node](../rebuild-keeps-unsupported-node.md) | 2027-01-10 | A rebuild ends a process that does not support the feature level | Holds |
-| [ambiguous-segments](../ambiguous-segments.md) | 2027-01-09 | After an accepted fork, joins compare the records of 0.2.0 | Holds |
+| [ambiguous-segments](../ambiguous-segments.md) | 2027-01-09 | After an accepted fork, joins compare the records of 0.2.0 | Superseded by [cursors-after-a-lossless-fork](../cursors-after-a-lossless-fork.md) |
 | [conflict-after-empty-takeovers](../conflict-after-empty-takeovers.md) | 2027-01-09 | Epoch ranges and open segments reveal conflicts that segment lists hide | Holds |
-| [conflict-in-archives](../conflict-in-archives.md) | 2027-01-09 | Nodes compare archived ranges, and the end of a segment that was closed without a marker | Holds; one case is open |
-| [deferred-archive-comparisons](../deferred-archive-comparisons.md) | 2027-01-10 | A node repeats a comparison of archived ranges that cannot run at once | Holds; four cases are open |
+| [conflict-in-archives](../conflict-in-archives.md) | 2027-01-09 | Nodes compare archived ranges, and the end of a segment that was closed without a marker | Partly superseded by [cursors-after-a-lossless-fork](../cursors-after-a-lossless-fork.md) |
+| [deferred-archive-comparisons](../deferred-archive-comparisons.md) | 2027-01-10 | A node repeats a comparison of archived ranges that cannot run at once | Superseded by [cursors-after-a-lossless-fork](../cursors-after-a-lossless-fork.md) |
 | [segments-of-given-up-disks](../segments-of-given-up-disks.md) | 2027-01-09 | Unlisted segments stay while a given-up disk or a kept copy exists | Holds |
 | [export-range](../export-range.md) | 2027-01-09 | An export has the range that readers saw | Holds |
 | [deleted-log-after-import](../deleted-log-after-import.md) | 2027-01-09 | An export states the end of each deleted log, and an import continues there | Holds |

@@ -161,9 +161,9 @@ class DisasterRecoveryIT extends CommandClusterFixture {
         "cluster rebuild-metadata --yes --zookeeper "
             + openCluster().getLayout().getZooKeeperSettings().connectString();
     runner.waitForOutput("cluster health --timeout 5s", "metadata store is older");
-    assertThat(runner.runCommand(rebuildCommand).assertExitCode(1).stderr())
-        .contains("--accept-fork", "[a1, b1]", "[c1]");
-    runner.runSuccessfully(rebuildCommand + " --accept-fork");
+    assertThat(runner.runCommand(rebuildCommand).assertExitCode(0).stdout())
+        .contains("CONFLICT", "[a1, b1]", "[c1]", "trust-disks");
+    runner.waitForOutput("cluster health --timeout 5s", "CONFLICT");
 
     runner
         .waitForOutput("cluster health --timeout 5s", "Node c1 .* has kept .*kept-")

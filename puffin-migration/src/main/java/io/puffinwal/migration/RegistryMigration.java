@@ -3,8 +3,6 @@ package io.puffinwal.migration;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
-import io.puffinwal.protocol.cluster.ConsumerRegistry;
-import io.puffinwal.server.replica.AcceptedFork;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import java.util.List;
@@ -47,16 +45,8 @@ final class RegistryMigration {
     context
         .cluster()
         .update(
-            current -> current.withConsumers(extendRegistry(consumers, current)),
+            current -> current.withConsumers(consumers.extendRegistry(current)),
             () -> isWriting = false);
-  }
-
-  /** An accepted fork cannot reset the cursors of consumers that are not migrated yet. */
-  private ConsumerRegistry extendRegistry(Format2Registry consumers, ClusterState state) {
-    ConsumerRegistry extended = consumers.extendRegistry(state);
-    return !state.consumers().isMigrated() && AcceptedFork.isAccepted(context.cluster())
-        ? extended.resetCursors(state.version())
-        : extended;
   }
 
   private void reportOverflow(List<ConsumerRegistration> copied) {

@@ -3,6 +3,7 @@ package io.puffinwal.simulation;
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.UnavailableException;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.ConsumerHistory;
@@ -58,6 +59,10 @@ public final class ProgressChecker {
     if (cluster.listNodes().stream().anyMatch(node -> node.getDiskCondition().hasChangedFiles())) {
       scheduler.runFor(FILE_CHECK_TIMEOUT);
     }
+    if (oracle.isResettingCursors() || !cluster.isMetadataVerified()) {
+      waitUntilResolved(this::findUnresolvedFork);
+      oracle.finishCursorResets();
+    }
     waitUntilResolved(this::findPendingCall);
     SimulatedClient client =
         cluster.startClient(0, builder -> builder.setOperationTimeout(TIMEOUT.dividedBy(2)));
@@ -86,6 +91,13 @@ public final class ProgressChecker {
     convergence.checkRecordsAreReadable();
     oracle.listLogs().forEach(log -> checkReplay(client, log));
     client.close();
+  }
+
+  private @Nullable String findUnresolvedFork() {
+    return cluster.isMetadataVerified()
+            && cluster.getState().partitions().stream().noneMatch(Membership::hasConflict)
+        ? null
+        : "The metadata is not rebuilt, or has a conflict: " + cluster.getState();
   }
 
   void waitForAllVoters() {

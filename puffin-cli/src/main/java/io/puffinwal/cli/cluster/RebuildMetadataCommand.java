@@ -41,6 +41,8 @@ final class RebuildMetadataCommand implements Runnable {
       UUID clusterId,
       long version,
       boolean forked,
+      List<Integer> conflictingPartitions,
+      List<List<String>> nodesByHistory,
       List<String> reachedNodes,
       Map<String, String> unreachableNodes) {}
 
@@ -58,13 +60,6 @@ final class RebuildMetadataCommand implements Runnable {
               + " a disk of the other nodes was restored from a snapshot.")
   private boolean acceptsUnreachable;
 
-  @Option(
-      names = "--accept-fork",
-      description =
-          "Proceed although several histories may have acknowledged records. Every node keeps a"
-              + " copy of its data directory, and each partition continues with one history.")
-  private boolean acceptsFork;
-
   @Mixin private ZooKeeperClientOptions zooKeeperOptions;
   @Mixin private ConfirmationOptions confirmationOptions;
   @Mixin private ClientOptions clientOptions;
@@ -76,8 +71,7 @@ final class RebuildMetadataCommand implements Runnable {
             ZooKeeperMetadataStore.open(
                 zooKeeperOptions.createSettings(connectString), connection.getRuntime())) {
       metadataStore.auditWritesAs(
-          "rebuild_metadata",
-          Map.of("acceptsFork", acceptsFork, "acceptsUnreachable", acceptsUnreachable));
+          "rebuild_metadata", Map.of("acceptsUnreachable", acceptsUnreachable));
       MetadataRebuild rebuild = prepareRebuild(connection, metadataStore);
       UUID clusterId = rebuild.getPlan().state().clusterId();
       UUID expectedClusterId = clientOptions.getClusterId().orElse(clusterId);
@@ -85,9 +79,6 @@ final class RebuildMetadataCommand implements Runnable {
         throw new ClusterOperationException(
             "The nodes belong to cluster %s, but --cluster-id is %s. Nothing was changed."
                 .formatted(clusterId, expectedClusterId));
-      }
-      if (!acceptsFork) {
-        rebuild.getPlan().requireSingleCommitHistory();
       }
       RebuildPlan plan =
           applyRebuild(confirmRebuild(rebuild, connection), connection, metadataStore);
@@ -97,14 +88,11 @@ final class RebuildMetadataCommand implements Runnable {
               plan.state().clusterId(),
               plan.state().version(),
               plan.isForked(),
+              plan.rivalPartitions(),
+              plan.nodeIdsByRivalHistory(),
               plan.reachedNodeIds(),
               plan.failureByNodeId()),
-          () ->
-              plan.isNeeded()
-                  ? "Rebuilt the state of cluster %s from %d nodes. Next: puffin cluster health --wait 5m"
-                      .formatted(plan.state().clusterId(), plan.reachedNodeIds().size())
-                  : "ZooKeeper is as recent as the %d of %d nodes that answered; nothing was changed."
-                      .formatted(plan.reachedNodeIds().size(), plan.state().nodes().size()));
+          () -> formatResult(plan));
     }
   }
 
@@ -122,8 +110,7 @@ final class RebuildMetadataCommand implements Runnable {
       MetadataRebuild rebuild, AdminConnection connection, ZooKeeperMetadataStore metadataStore) {
     try {
       return runOnLoop(
-          connection.getRuntime(),
-          () -> rebuild.apply(acceptsFork).thenApply(_ -> rebuild.getPlan()));
+          connection.getRuntime(), () -> rebuild.apply().thenApply(_ -> rebuild.getPlan()));
     } catch (CompletionException e) {
       if (!(e.getCause() instanceof ClusterOperationException cause) || cause.isOutcomeUnknown()) {
         throw e;
@@ -188,6 +175,31 @@ final class RebuildMetadataCommand implements Runnable {
         .join();
   }
 
+  private static String formatResult(RebuildPlan plan) {
+    if (!plan.isNeeded()) {
+      return "ZooKeeper is as recent as the %d of %d nodes that answered; nothing was changed."
+          .formatted(plan.reachedNodeIds().size(), plan.state().nodes().size());
+    }
+    return "Rebuilt the state of cluster %s from %d nodes. %s"
+        .formatted(
+            plan.state().clusterId(),
+            plan.reachedNodeIds().size(),
+            plan.rivalPartitions().isEmpty()
+                ? "Next: puffin cluster health --wait 5m"
+                : describeConflict(plan));
+  }
+
+  private static String describeConflict(RebuildPlan plan) {
+    return ("Several histories may have acknowledged records, so %d of %d partitions stop with CONFLICT: nodesByHistory=%s. "
+            + "Every node keeps a copy of its data directory, and consumers restart at the first stored records. "
+            + "To resume, name the nodes of the history to keep in 'puffin cluster trust-disks'. "
+            + "Name all nodes instead if only a minority of zones has lost data or was restored from snapshots.")
+        .formatted(
+            plan.rivalPartitions().size(),
+            plan.state().partitions().size(),
+            plan.nodeIdsByRivalHistory());
+  }
+
   private String formatPreview(RebuildPlan plan) {
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -204,10 +216,8 @@ final class RebuildMetadataCommand implements Runnable {
                 lines.add("  Unreachable:          %s at %s".formatted(nodeId, failure)));
     plan.unknownAddresses().forEach(address -> lines.add("  Unreachable:          " + address));
     lines.add("If a node of the cluster is not listed, cancel and add it to --endpoints.");
-    if (!plan.nodeIdsByRivalHistory().isEmpty()) {
-      lines.add(
-          "Each partition continues with one of the histories on %s. The records of the others remain only in the copies that the nodes keep. Consumers restart at the first stored records."
-              .formatted(plan.nodeIdsByRivalHistory()));
+    if (!plan.rivalPartitions().isEmpty()) {
+      lines.add(describeConflict(plan));
     } else if (plan.isForked()) {
       lines.add("The history has forked. The histories are merged, and every node rejoins.");
     }

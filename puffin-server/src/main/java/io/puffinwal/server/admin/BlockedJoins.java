@@ -45,7 +45,7 @@ final class BlockedJoins {
   }
 
   private String describeConflict(List<Integer> partitions) {
-    return ("Replicas hold contradicting committed state, so these are stopped: %s. A node's output names each log after 'Contradicting replicas'. "
+    return ("Replicas may hold two histories, so these are stopped: %s. A rebuild of the metadata has listed the nodes of each history, or a node's output names a log after 'Contradicting replicas'. "
             + "Name the nodes that hold the right history in 'puffin cluster trust-disks'. "
             + "Every node then restarts and keeps a copy of its data directory.")
         .formatted(HealthEvaluator.describePartitions(partitions));

@@ -19,14 +19,12 @@ import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +57,6 @@ final class JoinSource {
   private Status status = Status.READING;
   private boolean hasLostPage;
   private @Nullable LogName lastName;
-  private Predicate<QuorumLogId> filter = _ -> true;
   private long remainingBytes = Long.MAX_VALUE;
   private @Nullable QuorumLogId lastId;
 
@@ -81,24 +78,6 @@ final class JoinSource {
 
   static boolean includesNode(List<JoinSource> sources, String nodeId) {
     return sources.stream().anyMatch(source -> source.entry.nodeId().equals(nodeId));
-  }
-
-  static List<QuorumLogId> listMetadataLogIds(List<JoinSource> sources) {
-    return sources.stream()
-        .flatMap(source -> source.states.keySet().stream())
-        .filter(QuorumLogId::isMetadataLog)
-        .distinct()
-        .toList();
-  }
-
-  /** Returns this node's state of {@code id}, if it is a source, and those of {@code sources}. */
-  static List<ReplicaState> listStates(
-      ReplicaTable table, Partition partition, QuorumLogId id, List<JoinSource> sources) {
-    List<ReplicaState> states = new ArrayList<>();
-    states.add(
-        ReplicaTable.getStateOrEmpty(partition.isJoinSource() ? table.findReplica(id) : null));
-    sources.forEach(source -> states.add(source.states.getOrDefault(id, ReplicaState.EMPTY)));
-    return states;
   }
 
   CommitSet.Entry getEntry() {
@@ -192,12 +171,6 @@ final class JoinSource {
     states = new LinkedHashMap<>();
   }
 
-  /** Reads the whole partition, and keeps the states of {@code ids}. */
-  void startLookup(Set<QuorumLogId> ids) {
-    filter = ids::contains;
-    requestPage(List.of());
-  }
-
   /** Reads the states after {@code afterId}, if any, until their heap reaches {@code maxBytes}. */
   void startAfter(@Nullable QuorumLogId afterId, long maxBytes) {
     remainingBytes = maxBytes;
@@ -236,15 +209,12 @@ final class JoinSource {
     Iterator<ReplicaSummary> summaries = page.replicas().iterator();
     while (summaries.hasNext() && lastId == null) {
       ReplicaSummary summary = summaries.next();
-      if (filter.test(summary.id())) {
-        ReplicaState state = summary.state();
-        states.put(
-            summary.id(), state.isDeleted() && !keepsStamps ? ReplicaState.TOMBSTONE : state);
-        remainingBytes -=
-            HEAP_BYTES_PER_STATE
-                + summary.id().name().getLength()
-                + summary.state().getVariableSizeBytes();
-      }
+      ReplicaState state = summary.state();
+      states.put(summary.id(), state.isDeleted() && !keepsStamps ? ReplicaState.TOMBSTONE : state);
+      remainingBytes -=
+          HEAP_BYTES_PER_STATE
+              + summary.id().name().getLength()
+              + summary.state().getVariableSizeBytes();
       if (remainingBytes <= 0 && (summaries.hasNext() || page.hasMore())) {
         lastId = summary.id();
       }

@@ -12,7 +12,6 @@ import io.puffinwal.protocol.message.RecordJoins;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
-import io.puffinwal.server.replica.AcceptedFork;
 import io.puffinwal.server.replica.DeletedLogEvictor;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -26,7 +25,6 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,9 +83,6 @@ final class PartitionJoin {
   private RequestScope rangeScope = new RequestScope();
   private long maxSourceBytes;
 
-  /** R22: true until every range has been checked for a fork. No range is merged before that. */
-  private boolean needsForkCheck;
-
   PartitionJoin(
       NodeContext context,
       Partition partition,
@@ -104,10 +99,6 @@ final class PartitionJoin {
     isOwnSource = partition.isJoinSource();
     isBarrier = partition.isVoter();
     sourceMembership = membership;
-    needsForkCheck =
-        !isBarrier
-            && AcceptedFork.isAccepted(context.cluster())
-            && (!isOwnSource || AcceptedFork.hasUnmergedMember(context.cluster(), membership));
   }
 
   boolean isBarrier() {
@@ -271,44 +262,7 @@ final class PartitionJoin {
     }
 
     void start() {
-      new ArchiveCheck(context, partition, completeSources, tailScope, this::checkAcceptedFork)
-          .checkNextLogs();
-    }
-
-    private void checkAcceptedFork(Map<QuorumLogId, Long> archivedCounts) {
-      if (isBarrier || !AcceptedFork.isAccepted(context.cluster())) {
-        startMerges();
-      } else if (AcceptedFork.hasUnmergedMember(context.cluster(), membership)) {
-        new OpenSegmentCheck(context, availability, tailScope, this::compareRecords)
-            .start(partition, completeSources, archivedCounts);
-      } else if (isOwnSource) {
-        startMerges();
-      } else {
-        compareRecords();
-      }
-    }
-
-    private void compareRecords() {
-      new RecordComparison(
-              context,
-              availability.getRouter(),
-              partition,
-              tailScope,
-              isComplete -> {
-                if (isComplete) {
-                  startMerges();
-                } else {
-                  listener.handleResult(PartitionJoin.this, false);
-                }
-              })
-          .start(completeSources);
-    }
-
-    private void startMerges() {
-      if (needsForkCheck && (afterId != null || lastId != null)) {
-        needsForkCheck = lastId != null;
-        startRange(lastId);
-      } else if (findHeapRefusal() == null) {
+      if (findHeapRefusal() == null) {
         startAdmittedMerges();
       } else {
         context.loop().schedule(HEAP_WAIT_TIMEOUT.toNanos(), this::retryAdmission);

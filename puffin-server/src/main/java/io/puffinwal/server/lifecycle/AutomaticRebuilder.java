@@ -88,7 +88,7 @@ final class AutomaticRebuilder {
     if (!rebuild.getStoreValue().equals(flaggedValue) || !isFirstNode(plan.state())) {
       return CompletableFuture.allOf();
     }
-    if (plan.hasDivergentJoin()) {
+    if (plan.hasDivergentJoin() || !plan.rivalPartitions().isEmpty()) {
       throw new ClusterOperationException(
           "A join has completed since the history forked, so the rebuild needs an operator.");
     }
@@ -103,7 +103,6 @@ final class AutomaticRebuilder {
     }
     return rebuild
         .applyIfApproved(
-            /* acceptsFork= */ false,
             current ->
                 current.getStoreValue().equals(flaggedValue)
                     && rebuild.hasSamePreview(current)

@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 
 /**
  * Merges the latest states of forked histories. A join needs sources that hold its history on disk,
- * so in each partition the history with the latest join has every commit. See
- * journal/metadata-rollback.md.
+ * so in each partition the history with the latest join has every commit, unless the joins are
+ * rivals. See journal/metadata-rollback.md.
  */
 final class HistoryMerger {
   private HistoryMerger() {}
@@ -27,10 +27,13 @@ final class HistoryMerger {
   /**
    * Returns a state whose version and generations are the greatest of {@code states}.
    *
+   * @param rivalPartitions the partitions to stop with a conflict
    * @param copyByNodeId the state on the present disk of each node that has answered
    */
   static ClusterState mergeStates(
-      List<ClusterState> states, Map<String, ClusterState> copyByNodeId) {
+      List<ClusterState> states,
+      List<Integer> rivalPartitions,
+      Map<String, ClusterState> copyByNodeId) {
     if (states.size() == 1) {
       return states.getFirst();
     }
@@ -50,6 +53,8 @@ final class HistoryMerger {
         .withTombstoneGeneration(
             states.stream().mapToLong(ClusterState::tombstoneGeneration).max().orElseThrow())
         .withFeatureLevel(states.stream().mapToInt(ClusterState::featureLevel).max().orElseThrow())
+        .withHistoryNumber(
+            states.stream().mapToLong(ClusterState::historyNumber).max().orElseThrow())
         .withNodes(nodes)
         .withConsumers(
             ranked.stream()
@@ -58,19 +63,29 @@ final class HistoryMerger {
                 .orElseThrow())
         .withPartitions(
             IntStream.range(0, first.partitions().size())
-                .mapToObj(index -> mergeMemberships(ranked, index, copyByNodeId))
+                .mapToObj(
+                    index ->
+                        mergeMemberships(
+                            ranked, index, rivalPartitions.contains(index), copyByNodeId))
                 .toList());
   }
 
   private static Membership mergeMemberships(
-      List<ClusterState> states, int partition, Map<String, ClusterState> copyByNodeId) {
+      List<ClusterState> states,
+      int partition,
+      boolean hasRivalJoins,
+      Map<String, ClusterState> copyByNodeId) {
     List<Membership> memberships =
         states.stream().map(state -> state.getMembership(partition)).toList();
-    Membership latest =
+    boolean hasConflict = hasRivalJoins || memberships.stream().anyMatch(Membership::hasConflict);
+    List<Membership> byLatestJoin =
         memberships.stream()
-            .max(Comparator.comparingLong(StoredClusterState::getLatestMemberId))
-            .orElseThrow();
-    List<Member> members = new ArrayList<>(latest.members());
+            .sorted(Comparator.comparingLong(StoredClusterState::getLatestMemberId).reversed())
+            .toList();
+    List<Member> members = new ArrayList<>(byLatestJoin.getFirst().members());
+    for (int zoneIndex = 0; hasConflict && zoneIndex < members.size(); zoneIndex++) {
+      members.set(zoneIndex, selectStoringMember(byLatestJoin, partition, zoneIndex, copyByNodeId));
+    }
     Set<String> formerNodeIds = new LinkedHashSet<>();
     for (Membership membership : memberships) {
       formerNodeIds.addAll(membership.formerNodeIds());
@@ -83,10 +98,15 @@ final class HistoryMerger {
         Member own = copy == null ? member : copy.getMembership(partition).members().get(zoneIndex);
         boolean hasRejoined =
             own.nodeId().equals(member.nodeId()) && own.memberId() > member.memberId();
-        if (member.isLost()
-            && !hasRejoined
-            && member.nodeId().equals(members.get(zoneIndex).nodeId())) {
-          members.set(zoneIndex, latest.markLost(zoneIndex).members().get(zoneIndex));
+        Member selected = members.get(zoneIndex);
+        if (member.isLost() && !hasRejoined && member.nodeId().equals(selected.nodeId())) {
+          members.set(
+              zoneIndex,
+              new Member(
+                  selected.nodeId(),
+                  selected.memberId(),
+                  Member.State.LOST,
+                  selected.targetNodeId()));
         }
       }
     }
@@ -100,7 +120,28 @@ final class HistoryMerger {
     for (Membership membership : memberships) {
       merged = merged.includeNodes(membership.commitSet());
     }
-    return memberships.stream().anyMatch(Membership::hasConflict) ? merged.markConflict() : merged;
+    return hasConflict ? merged.markConflict() : merged;
+  }
+
+  /**
+   * Returns the zone's first member whose present disk may store the partition. A disk that was
+   * rolled back to before its join holds another history, in which it has no replica. An operator
+   * who names that history would otherwise resume the partition from empty members.
+   */
+  private static Member selectStoringMember(
+      List<Membership> memberships,
+      int partition,
+      int zoneIndex,
+      Map<String, ClusterState> copyByNodeId) {
+    for (Membership membership : memberships) {
+      Member member = membership.members().get(zoneIndex);
+      ClusterState copy = copyByNodeId.get(member.nodeId());
+      Member own = copy == null ? member : copy.getMembership(partition).members().get(zoneIndex);
+      if (member.nodeId().equals(own.nodeId()) || member.nodeId().equals(own.targetNodeId())) {
+        return member;
+      }
+    }
+    return memberships.getFirst().members().get(zoneIndex);
   }
 
   private static long sumLatestMemberIds(ClusterState state) {

@@ -189,24 +189,18 @@ public final class MetadataRebuild {
   /**
    * Obtains the nodes' promises, and writes the state that follows from their answers, if it is
    * needed and the metadata store has not changed since.
-   *
-   * @param acceptsFork false to throw unless {@link RebuildPlan#requireSingleCommitHistory} passes
    */
-  public CompletableFuture<@Nullable Void> apply(boolean acceptsFork) {
+  public CompletableFuture<@Nullable Void> apply() {
     // A plan that accepts no loss needs no approval, so the answers may differ from the preview.
     return applyIfApproved(
-        acceptsFork,
-        acceptsFork || acceptsUnreachable
-            ? this::hasSamePreview
-            : current -> current.getPlan().state().clusterId().equals(clusterId));
+        current ->
+            (acceptsUnreachable || !current.getPlan().rivalPartitions().isEmpty())
+                ? hasSamePreview(current)
+                : current.getPlan().state().clusterId().equals(clusterId));
   }
 
   /** Like {@link #apply}; {@code isApproved} receives the answers that contain the promises. */
-  CompletableFuture<@Nullable Void> applyIfApproved(
-      boolean acceptsFork, Predicate<MetadataRebuild> isApproved) {
-    if (!acceptsFork) {
-      getPlan().requireSingleCommitHistory();
-    }
+  CompletableFuture<@Nullable Void> applyIfApproved(Predicate<MetadataRebuild> isApproved) {
     if (!getPlan().isNeeded()) {
       return CompletableFuture.<@Nullable Void>completedFuture(null);
     }
@@ -217,9 +211,6 @@ public final class MetadataRebuild {
         .thenCompose(
             current -> {
               plan = current.plan;
-              if (!acceptsFork) {
-                getPlan().requireSingleCommitHistory();
-              }
               return current.writeState();
             });
   }
@@ -266,12 +257,8 @@ public final class MetadataRebuild {
       completion.complete(null);
       return completion;
     }
-    ClusterState state = getPlan().state();
-    if (!getPlan().nodeIdsByRivalHistory().isEmpty()) {
-      state = state.withConsumers(state.consumers().resetCursors(state.version()));
-    }
     StoredClusterState.createRebuilt(
-            state, getPlan().heads(), loop.getRandom().nextLong(), storeValue.version())
+            getPlan().state(), getPlan().heads(), loop.getRandom().nextLong(), storeValue.version())
         .write(
             metadataStore,
             storeValue,

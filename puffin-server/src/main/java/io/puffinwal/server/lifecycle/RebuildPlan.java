@@ -1,7 +1,6 @@
 package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.util.List;
 import java.util.OptionalLong;
@@ -14,8 +13,9 @@ import java.util.SortedMap;
  * @param isForked true if the copies belong to several histories, so that all nodes must rejoin
  * @param hasDivergentJoin true if one history has a join that another lacks, and no rebuild has
  *     ended the latter
- * @param nodeIdsByRivalHistory the holders of each history if several have joins of their own, so
- *     that each may have committed records that the others lack; otherwise empty
+ * @param rivalPartitions the partitions in which each of several histories may have committed
+ *     records that the others lack. The rebuild stops them with a conflict (R22)
+ * @param nodeIdsByRivalHistory the holders of each history; empty without {@code rivalPartitions}
  * @param storeVersion the version of the metadata store's state; empty if it holds none
  * @param latestVersion the greatest version of any copy
  * @param failureByNodeId why each unreachable node did not supply a copy
@@ -27,6 +27,7 @@ public record RebuildPlan(
     boolean isNeeded,
     boolean isForked,
     boolean hasDivergentJoin,
+    List<Integer> rivalPartitions,
     List<List<String>> nodeIdsByRivalHistory,
     OptionalLong storeVersion,
     long latestVersion,
@@ -36,21 +37,12 @@ public record RebuildPlan(
     ClusterState state,
     List<StoredClusterState> heads) {
 
-  /** Throws {@link ClusterOperationException} if the rebuild can withdraw acknowledged records. */
-  public void requireSingleCommitHistory() {
-    if (!nodeIdsByRivalHistory.isEmpty()) {
-      throw new ClusterOperationException(
-          ("The history has forked, and several histories may have acknowledged records; nothing was changed: nodesByHistory=%s. "
-                  + "With --accept-fork, every node keeps a copy of its data directory for 'puffin node export', and each partition continues with one history.")
-              .formatted(nodeIdsByRivalHistory));
-    }
-  }
-
   /** Compares what an operator confirms. The counters in {@code state} depend on the clock. */
   boolean hasSamePreview(RebuildPlan other) {
     return state.clusterId().equals(other.state.clusterId())
         && isForked == other.isForked
         && hasDivergentJoin == other.hasDivergentJoin
+        && rivalPartitions.equals(other.rivalPartitions)
         && nodeIdsByRivalHistory.equals(other.nodeIdsByRivalHistory)
         && storeVersion.equals(other.storeVersion)
         && latestVersion == other.latestVersion

@@ -9,7 +9,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeMetadata.Status;
 import io.puffinwal.server.metadata.ClusterOperationException;
-import io.puffinwal.server.metadata.Lineage;
+import io.puffinwal.server.metadata.JoinOrigins;
 import io.puffinwal.server.metadata.RebuildPromise;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Instant;
@@ -132,9 +132,14 @@ final class RebuildPlanner {
             stateByNodeId.put(nodeId, copy.stored.state());
           }
         });
+    List<Integer> rivalPartitions = JoinOrigins.listRivalPartitions(heads);
+    boolean hasRivalHistories = !rivalPartitions.isEmpty();
+    if (hasRivalHistories) {
+      heads.forEach(this::requireMigratedHistory);
+    }
     ClusterState latest =
         HistoryMerger.mergeStates(
-            heads.stream().map(StoredClusterState::state).toList(), stateByNodeId);
+            heads.stream().map(StoredClusterState::state).toList(), rivalPartitions, stateByNodeId);
     // The store may also look current only because the nodes with a later state are unreachable.
     requireProof(latest, acceptsUnreachable);
     SortedMap<String, String> failureByUnknownAddress = selectUnknownFailures();
@@ -152,14 +157,16 @@ final class RebuildPlanner {
         isNeeded,
         isForked(),
         hasDivergentJoin(),
-        hasRivalHistories() ? heads.stream().map(this::listHolders).toList() : List.of(),
+        rivalPartitions,
+        hasRivalHistories ? heads.stream().map(this::listHolders).toList() : List.of(),
         storeState == null ? OptionalLong.empty() : OptionalLong.of(storeState.state().version()),
         latest.version(),
         latest.nodes().keySet().stream().filter(this::isReached).toList(),
         describeFailures(latest, List.copyOf(latest.nodes().keySet())),
         List.copyOf(failureByUnknownAddress.keySet()),
         isNeeded
-            ? createState(latest, selectVersion.applyAsLong(computeUsedVersion(latest)))
+            ? createState(
+                latest, selectVersion.applyAsLong(computeUsedVersion(latest)), hasRivalHistories)
             : latest,
         List.copyOf(heads));
   }
@@ -233,9 +240,13 @@ final class RebuildPlanner {
     return heads.size() > 1;
   }
 
-  /** A history without a join of its own commits only on voters that the other one has read. */
-  private boolean hasRivalHistories() {
-    return Lineage.findLastJoin(heads.stream().map(StoredClusterState::lineage).toList()).isEmpty();
+  /** Histories of release 0.2 can share segment ids, and their cursors cannot be reset. */
+  private void requireMigratedHistory(StoredClusterState head) {
+    if (!head.state().consumers().isMigrated()) {
+      throw new ClusterOperationException(
+          "The history has forked, and these nodes hold a history of version 0.2; nothing was changed: nodeIds=%s. Rebuild the metadata with version 0.3.1, or move their data directories aside and format them."
+              .formatted(listHolders(head)));
+    }
   }
 
   /** Returns the nodes whose state is in no history but that of {@code head}. */
@@ -336,7 +347,7 @@ final class RebuildPlanner {
         || sources.coversAllQuorums(this::isReached);
   }
 
-  private ClusterState createState(ClusterState latest, long version) {
+  private ClusterState createState(ClusterState latest, long version, boolean hasRivalHistories) {
     if (version > RebuildPromise.MAX_VERSION) {
       throw new ClusterOperationException(
           "Earlier rebuilds have exhausted the generations; nothing was changed: version=%d maxVersion=%d. Export the logs, and import them into a new cluster."
@@ -344,7 +355,6 @@ final class RebuildPlanner {
     }
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(latest.nodes());
     boolean isProven = latest.partitions().stream().allMatch(this::isProven);
-    boolean hasRivalHistories = hasRivalHistories();
     nodes.replaceAll(
         (nodeId, merged) -> {
           NodeInfo node = copyByNodeId.containsKey(nodeId) ? merged : applyLatestStart(merged);
@@ -356,10 +366,15 @@ final class RebuildPlanner {
               .raiseMinDiskIncarnation(
                   isGivenUp ? version : mergeMinDiskIncarnations(nodeId, version));
         });
-    return latest
-        .withVersion(version)
+    ClusterState renumbered = latest.withVersion(version);
+    // R26: a fork that looks lossless may still hide the rollback of all disks of a partition.
+    boolean mayLoseRecords =
+        isForked() || !(isProven || nodes.keySet().stream().allMatch(this::isReached));
+    return (mayLoseRecords ? renumbered.startHistory() : renumbered)
         .withTombstoneGeneration(version)
         .withNodes(nodes)
+        .withConsumers(
+            hasRivalHistories ? latest.consumers().resetCursors(version) : latest.consumers())
         .withPartitions(
             latest.partitions().stream()
                 .map(membership -> createMembership(membership, version / VERSIONS_PER_GENERATION))

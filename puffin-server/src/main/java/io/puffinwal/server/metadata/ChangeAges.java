@@ -9,6 +9,7 @@ import io.puffinwal.protocol.message.ClusterDelta;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Message;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -88,8 +89,13 @@ public final class ChangeAges {
     ClusterStateCodec.encodeChanges(
         state,
         nodeIndex -> nodeAges[nodeIndex] < versionCount,
-        partition -> partitionAges[partition] < versionCount,
+        selectChangedPartitions(versionCount),
         out);
+  }
+
+  /** Selects the partitions that the last {@code versionCount} versions have changed. */
+  IntPredicate selectChangedPartitions(long versionCount) {
+    return partition -> partitionAges[partition] < versionCount;
   }
 
   /** Writes a list of (index, age) for the nodes, and one for the partitions. */

@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -28,11 +30,11 @@ public record Lineage(long horizonVersion, List<Write> writes, Write lastJoin, L
 
   /** The creation of state {@code version} by {@code writerId}. */
   public record Write(long writerId, long version) {
-    private static Write decode(ByteBuf in) {
+    static Write decode(ByteBuf in) {
       return new Write(in.readLong(), Wire.readVarLong(in));
     }
 
-    private void encode(ByteBuf out) {
+    void encode(ByteBuf out) {
       Wire.writeVarLong(out.writeLong(writerId), version);
     }
   }
@@ -92,7 +94,7 @@ public record Lineage(long horizonVersion, List<Write> writes, Write lastJoin, L
   }
 
   /** Returns the last join of a history that includes the joins of all, if one does. */
-  public static Optional<Write> findLastJoin(List<Lineage> lineages) {
+  private static Optional<Write> findLastJoin(List<Lineage> lineages) {
     return lineages.stream()
         .filter(lineage -> lineages.stream().allMatch(lineage::includesJoins))
         .map(Lineage::lastJoin)
@@ -156,6 +158,26 @@ public record Lineage(long horizonVersion, List<Write> writes, Write lastJoin, L
     return join.version == 0
         || join.equals(lastJoin)
         || (join.version > horizonVersion && includesWrite(join));
+  }
+
+  /**
+   * Returns true if this history is known to include {@code write}, which {@code other} includes.
+   * Below the horizon, that needs a common write that descends from it.
+   */
+  boolean provesInclusion(Write write, Lineage other) {
+    if (write.version > horizonVersion) {
+      return includesWrite(write);
+    }
+    Map<Long, Long> versionByWriterId = new HashMap<>();
+    writes.forEach(own -> versionByWriterId.put(own.writerId, own.version));
+    // A rebuild merges histories with overlapping versions, so only later writes form a chain.
+    long requiredVersion = Math.max(write.version, other.getRebuiltVersion());
+    return write.version == 0
+        || other.writes.stream()
+            .anyMatch(
+                last ->
+                    Math.min(last.version, versionByWriterId.getOrDefault(last.writerId, 0L))
+                        >= requiredVersion);
   }
 
   /**

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * history; in every other case the node reads and verifies the whole state (R23). Immutable.
  *
  * <pre>
- * delta = keyVersion  version  versionCount  [lineage  changes  ages]   if versionCount &gt; 0
+ * delta = keyVersion  version  versionCount  [lineage  changes  ages  joinOrigins]   if versionCount &gt; 0
  * </pre>
  */
 public final class StoredStateDelta {
@@ -57,6 +57,9 @@ public final class StoredStateDelta {
             stored.lineage().selectWritesFrom(stored.state().version() - versionCount).encode(out);
             stored.ages().encodeChanges(stored.state(), versionCount, out);
             stored.ages().encodeAgesBelow(versionCount, out);
+            stored
+                .joinOrigins()
+                .encode(stored.state(), stored.ages().selectChangedPartitions(versionCount), out);
           }
         });
   }
@@ -79,10 +82,14 @@ public final class StoredStateDelta {
       return null;
     }
     ClusterState state = ClusterStateCodec.applyChanges(base.state(), version, in);
+    ChangeAges ages = base.ages().applyRecentAges(state, (int) versionLag, in);
+    Lineage lineage = base.lineage().addRecentWrites(recent);
     return new StoredClusterState(
         state,
-        base.ages().applyRecentAges(state, (int) versionLag, in),
-        base.lineage().addRecentWrites(recent),
+        ages,
+        lineage,
+        base.joinOrigins()
+            .applyChanges(state, lineage, ages.selectChangedPartitions(versionCount), in),
         StoredClusterState.Rollback.NONE,
         keyVersion);
   }

@@ -15,7 +15,6 @@ import io.puffinwal.runtime.AsyncSemaphore.Permit;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
-import io.puffinwal.server.replica.AcceptedFork;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
@@ -25,7 +24,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -170,15 +168,6 @@ final class Backfiller {
     }
     nodeIds.removeIf(
         nodeId -> nodeId.equals(table.getNodeId()) || !getChannel(nodeId).isResponsive());
-    if (AcceptedFork.isAmbiguous(replica.getId()) && AcceptedFork.isAccepted(context.cluster())) {
-      // Only the voters' records have been compared with those of the surviving history.
-      nodeIds.sort(
-          Comparator.comparing(
-              nodeId ->
-                  membership.selectZones(
-                          member -> member.isVoter() && member.nodeId().equals(nodeId))
-                      == 0));
-    }
     return nodeIds;
   }
 

@@ -8,7 +8,6 @@ import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.server.quorum.QuorumRequest;
-import io.puffinwal.server.replica.ArchiveComparison;
 import io.puffinwal.server.replica.MetadataEntries;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -38,11 +37,9 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
 
   private final NodeContext context;
   private final Set<QuorumLogId> checkedSegmentIds = new HashSet<>();
-  private final ArchiveComparisonQueue comparisons;
 
   ConflictReporter(NodeContext context) {
     this.context = context;
-    comparisons = new ArchiveComparisonQueue(context);
   }
 
   @Override
@@ -68,8 +65,7 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
     }
   }
 
-  @Override
-  public void stopPartition(QuorumLogId id, ReplicaState left, ReplicaState right) {
+  private void stopPartition(QuorumLogId id, ReplicaState left, ReplicaState right) {
     Partition partition = context.table().getPartition(id.partition());
     if (partition.hasConflict()) {
       return;
@@ -86,20 +82,6 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
         .update(
             state -> markConflict(state, id.partition()),
             () -> partition.setUnrecordedConflict(false));
-  }
-
-  /** A voter must not delay its response, so unlike a joiner it reads the archives afterwards. */
-  @Override
-  public void handleSkippedEpochs(QuorumLogId id, ReplicaState earlier, ReplicaState later) {
-    ArchiveComparison comparison = ArchiveComparison.createIfNeeded(id, earlier, later);
-    if (comparison != null) {
-      comparisons.submitComparison(comparison);
-    }
-  }
-
-  @Override
-  public void deferComparison(ArchiveComparison comparison) {
-    comparisons.deferComparison(comparison);
   }
 
   private static ClusterState markConflict(ClusterState state, int partition) {

@@ -11,7 +11,6 @@ import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 
 /** R22: recognizes two replica states that no single history produces. Pure functions. */
@@ -115,7 +114,7 @@ public final class ConflictRules {
    * R13: an epoch's range is final, even in an entry that never commits, and outlasts the epoch's
    * segments. Ranges in an archive that is not loaded are not compared.
    */
-  static boolean areRangesContradictory(MetadataEntry left, MetadataEntry right) {
+  private static boolean areRangesContradictory(MetadataEntry left, MetadataEntry right) {
     return hasExcludedRange(left, right) || hasExcludedRange(right, left);
   }
 
@@ -158,30 +157,6 @@ public final class ConflictRules {
     long archivedEpoch =
         history.archives().isEmpty() ? 0 : history.archives().getLast().lastEpoch();
     return Math.max(history.oldestResolvableEpoch(), archivedEpoch + 1);
-  }
-
-  /**
-   * Returns the most records that {@code segment} can have committed in the history of {@code
-   * entry}, or Long.MAX_VALUE if the segment's epoch has not ended there.
-   */
-  public static long computeMaxRecordCount(Segment segment, MetadataEntry entry) {
-    if (segment.epoch() > entry.epoch()
-        || (segment.epoch() == entry.epoch() && !entry.isDeleted())) {
-      return Long.MAX_VALUE;
-    }
-    long endSequence =
-        segment.epoch() < computeFirstListedEpoch(entry.history())
-            ? entry.history().archives().stream()
-                .filter(archive -> archive.lastEpoch() >= segment.epoch())
-                .mapToLong(
-                    archive ->
-                        archive.firstEpoch() > segment.epoch()
-                            ? archive.startSequence()
-                            : archive.endSequence())
-                .findFirst()
-                .orElse(entry.epochStartSequence())
-            : Objects.requireNonNull(entry.findFinalRange(segment.epoch())).endSequence();
-    return Math.max(0, endSequence - segment.startSequence());
   }
 
   /**

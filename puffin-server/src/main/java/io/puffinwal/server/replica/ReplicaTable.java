@@ -34,17 +34,8 @@ public final class ReplicaTable {
   public interface ConflictListener {
     void handleContradiction(QuorumLogId id, ReplicaState left, ReplicaState right);
 
-    /** Like {@link #handleContradiction}, for states that are proven to be of two histories. */
-    void stopPartition(QuorumLogId id, ReplicaState left, ReplicaState right);
-
     /** Called when one state of a segment has committed records that the sealed other lacks. */
     void checkSealedEnd(QuorumLogId id, ReplicaState left, ReplicaState right);
-
-    /** Called when a voter has replaced an entry with one that is more than one epoch later. */
-    void handleSkippedEpochs(QuorumLogId id, ReplicaState earlier, ReplicaState later);
-
-    /** Called when a join could not read an archive of the later entry of {@code comparison}. */
-    void deferComparison(ArchiveComparison comparison);
   }
 
   /** Learns of segment replicas as they enter and leave the table. */
@@ -149,16 +140,6 @@ public final class ReplicaTable {
       Objects.requireNonNull(conflictListener).checkSealedEnd(id, left, right);
     }
     return !areContradictory;
-  }
-
-  /** Stops the partition of {@code id}, whose two states are proven to be of two histories. */
-  public void reportConflict(QuorumLogId id, ReplicaState left, ReplicaState right) {
-    Objects.requireNonNull(conflictListener).stopPartition(id, left, right);
-  }
-
-  /** Repeats {@code comparison} in the background, until its archives are available. */
-  public void deferComparison(ArchiveComparison comparison) {
-    Objects.requireNonNull(conflictListener).deferComparison(comparison);
   }
 
   public String getNodeId() {
@@ -433,11 +414,6 @@ public final class ReplicaTable {
       if (!state.position().equals(previous.position())
           || !state.commit().equals(previous.commit())) {
         entryListener.accept(replica);
-      }
-      if (state.position().epoch() - previous.position().epoch() > 1
-          && conflictListener != null
-          && replica.getPartition().isVoter()) {
-        conflictListener.handleSkippedEpochs(id, previous, state);
       }
     } else if (state.commit().truncationIndex() > previous.commit().truncationIndex()) {
       truncationListener.accept(replica);

@@ -22,6 +22,7 @@ class HistoryMergerTest {
             List.of(
                 state.withPartitions(List.of(base.markRestarted(0))),
                 state.withPartitions(List.of(proposed))),
+            List.of(),
             Map.of());
 
     assertThat(merged.getMembership(0).commitSet().listNodeIds())
@@ -37,12 +38,12 @@ class HistoryMergerTest {
     List<ClusterState> heads = List.of(lost, rejoined);
 
     assertThat(
-            HistoryMerger.mergeStates(heads, Map.of("c1", rejoined))
+            HistoryMerger.mergeStates(heads, List.of(), Map.of("c1", rejoined))
                 .getMembership(0)
                 .isLostMember("c1"))
         .isFalse();
     assertThat(
-            HistoryMerger.mergeStates(heads, Map.of("c1", lost))
+            HistoryMerger.mergeStates(heads, List.of(), Map.of("c1", lost))
                 .getMembership(0)
                 .isLostMember("c1"))
         .isTrue();

@@ -10,6 +10,7 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.fixture.ClusterStates;
+import io.puffinwal.server.metadata.JoinOrigins;
 import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.util.Collections;
@@ -45,7 +46,7 @@ class InitialClusterStateTest {
    * members and four nodes of the commit set per zone, with a full lineage, consumers and delta.
    */
   @ParameterizedTest
-  @CsvSource({"3,1024", "3,4096", "5,4096", "7,1024", "7,4096"})
+  @CsvSource({"3,1024", "3,4096", "5,4096", "5,2600", "7,1024", "7,2048", "7,4096"})
   void keepsLargestStateWithinOneZooKeeperRequest(int zoneCount, int partitionCount) {
     long counter = 1L << 40;
     List<String> zones = IntStream.range(0, zoneCount).mapToObj("%063d"::formatted).toList();
@@ -92,7 +93,15 @@ class InitialClusterStateTest {
     var lineage =
         new Lineage(counter, Collections.nCopies(256 + 4 * nodeCount, write), write, List.of());
     StoredClusterState first = StoredClusterState.createFirst(state);
-    var stored = new StoredClusterState(state, first.ages(), lineage, first.rollback(), 0);
+    var origins =
+        new JoinOrigins(
+            IntStream.range(0, partitionCount)
+                .mapToObj(
+                    partition ->
+                        new Lineage.Write(partition % JoinOrigins.MAX_WRITE_COUNT, counter))
+                .map(origin -> new JoinOrigins.Entry(origin, origin))
+                .toList());
+    var stored = new StoredClusterState(state, first.ages(), lineage, origins, first.rollback(), 0);
     int consumerBytes = 128 << 10;
     int deltaBytes = 40_000;
     int requestOverheadBytes = 2000;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
@@ -43,7 +44,12 @@ class RebuildPlannerTest {
 
     var flagged =
         new StoredClusterState(
-            state, restored.ages(), restored.lineage(), StoredClusterState.Rollback.OUTDATED, 1);
+            state,
+            restored.ages(),
+            restored.lineage(),
+            restored.joinOrigins(),
+            StoredClusterState.Rollback.OUTDATED,
+            1);
     RebuildPlan plan =
         new RebuildPlanner(copies, Map.of(), flagged).createPlan(false, Instant.EPOCH);
     assertThat(plan.state().tombstoneGeneration()).isPositive();
@@ -75,6 +81,44 @@ class RebuildPlannerTest {
     assertThatThrownBy(() -> planner.createPlan(/* acceptsUnreachable= */ false, Instant.EPOCH))
         .hasMessageContaining("cannot prove the latest membership")
         .hasMessageContaining("a2");
+  }
+
+  @Test
+  void startsAHistoryOnlyAfterAForkOrAGivenUpDisk() {
+    StoredClusterState first =
+        StoredClusterState.createFirst(
+            ClusterStates.completeJoins(ClusterStates.createInitial(3, 1, 1), _ -> true));
+    StoredClusterState fork = first.createSuccessor(first.state(), 1);
+    StoredClusterState otherFork = first.createSuccessor(first.state(), 2);
+
+    assertThat(rebuildFromCopies(fork, fork, first).historyNumber()).isZero();
+    assertThat(List.of(rebuildFromCopies(fork, fork, otherFork), rebuildFromCopies(fork, fork)))
+        .allMatch(state -> state.historyNumber() > state.version());
+  }
+
+  @Test
+  void refusesRivalJoinsOfAnUnmigratedHistory() {
+    ClusterState initial = createInitialState(1).withConsumers(ConsumerRegistry.UNMIGRATED);
+    StoredClusterState first = StoredClusterState.createFirst(initial);
+    ClusterState joined = ClusterStates.completeJoins(initial, _ -> true);
+    StoredClusterState fork =
+        first.createSuccessor(joined.withConsumers(ConsumerRegistry.EMPTY), 1);
+
+    assertThatThrownBy(() -> rebuildFromCopies(fork, fork, first.createSuccessor(joined, 2)))
+        .hasMessageContainingAll("version 0.2", "nodeIds=[c1]");
+  }
+
+  /** Nodes a1, b1 and c1 answer with {@code states}, in that order; the others are destroyed. */
+  private static ClusterState rebuildFromCopies(StoredClusterState... states) {
+    SortedMap<String, NodeCopy> copies = new TreeMap<>();
+    for (StoredClusterState stored : states) {
+      copies.put(
+          List.of("a1", "b1", "c1").get(copies.size()),
+          new NodeCopy(Status.STARTING, /* refusesStore= */ true, 0, stored, 0));
+    }
+    return new RebuildPlanner(copies, Map.of(), null)
+        .createPlan(/* acceptsUnreachable= */ true, Instant.EPOCH)
+        .state();
   }
 
   @Test

@@ -144,6 +144,7 @@ class ChangeAgesTest {
                     next.state(),
                     next.ages(),
                     next.lineage(),
+                    next.joinOrigins(),
                     StoredClusterState.Rollback.OUTDATED,
                     next.keyVersion() + 1),
                 StoredClusterState.createRebuilt(

@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.cluster;
 
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.TrustDisks;
@@ -97,6 +98,21 @@ public final class Operator {
             destroyedIds,
             List.of(),
             false));
+  }
+
+  /** Names all nodes, because the faults leave no partition with two histories of records. */
+  void resolveConflicts() {
+    if (cluster.getState().partitions().stream().anyMatch(Membership::hasConflict)) {
+      trustDisks(
+          new TrustDisks(
+              listSurvivors().stream().map(SimulatedNode::getId).toList(),
+              cluster.listNodes().stream()
+                  .filter(SimulatedNode::isRetired)
+                  .map(SimulatedNode::getId)
+                  .toList(),
+              List.of(),
+              false));
+    }
   }
 
   /** Makes the statement only if no disk hides a loss (R21). A disk that does is replaced first. */

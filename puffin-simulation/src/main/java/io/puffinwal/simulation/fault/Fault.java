@@ -95,6 +95,13 @@ public enum Fault {
   RESTORED_METADATA(Scope.METADATA),
   /** {@link #ROLLED_BACK_ZONE}, where the zone's ZooKeeper server then forms a stale quorum. */
   ROLLED_BACK_ZONE_AND_METADATA(Scope.METADATA),
+  /**
+   * The members of one partition complete joins while the other nodes are down. Then the store is
+   * restored, and the other nodes complete joins while those members are down.
+   */
+  FORKED_METADATA(Scope.METADATA),
+  /** A restore undoes a join that at most one node has read. Its state returns later. */
+  UNDONE_JOIN(Scope.METADATA),
   /** The first round of the seed is an {@link OutageSequence}. */
   OUTAGE_SEQUENCE(Scope.ROUND);
 

@@ -20,6 +20,7 @@ final class MetadataFaults {
   private final RandomSource random;
   private final FaultTimer timer;
   private final DataLossFaults dataLossFaults;
+  private final ForkFaults forkFaults;
   private final List<Map<String, VersionedValue>> backups = new ArrayList<>();
 
   private Runnable onRebuild = () -> {};
@@ -33,6 +34,7 @@ final class MetadataFaults {
     this.random = random;
     this.timer = timer;
     this.dataLossFaults = dataLossFaults;
+    forkFaults = new ForkFaults(cluster, random, timer);
     cluster
         .getMetadata()
         .addWriteObserver(
@@ -56,6 +58,8 @@ final class MetadataFaults {
         Map<String, VersionedValue> backup = createBackup();
         dataLossFaults.rollBackZone(node, () -> cluster.restoreMetadata(backup));
       }
+      case FORKED_METADATA -> forkFaults.joinInTwoHistories();
+      case UNDONE_JOIN -> forkFaults.undoNextJoin(node);
       default -> throw new IllegalArgumentException("Unhandled fault: " + fault);
     }
     return true;

@@ -170,6 +170,9 @@ final class MembershipChecker {
     for (int partition = 0; partition < rebuilt.partitions().size(); partition++) {
       Membership membership = rebuilt.getMembership(partition);
       oracle.scheduler.writeTrace("   partition", partition, describeMembership(membership));
+      if (membership.hasConflict()) {
+        oracle.checkRebuildConflict(partition);
+      }
       for (ClusterState head : heads) {
         if (foreignStates.contains(head)) {
           continue;

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.Scheduler;
@@ -47,6 +48,11 @@ public final class Oracle {
 
   private boolean ignoresViolations;
   private int maxFeatureLevel;
+  private int minFeatureLevel = Integer.MAX_VALUE;
+
+  /** One drop per consumer while a rebuild's conflict may reset the cursors; otherwise null. */
+  private @Nullable List<ConsumerHistory.Call> cursorResets;
+
   private final Set<Long> expiredConsumerIds = new HashSet<>();
   private long maxHeldBytes = Long.MAX_VALUE;
 
@@ -71,7 +77,14 @@ public final class Oracle {
 
   public ConsumerHistory getConsumer(String name, String logPrefix) {
     return consumerByName.computeIfAbsent(
-        name, key -> new ConsumerHistory(this, new ConsumerInfo(name, logPrefix)));
+        name,
+        key -> {
+          var consumer = new ConsumerHistory(this, new ConsumerInfo(name, logPrefix));
+          if (cursorResets != null) {
+            cursorResets.add(consumer.startDrop());
+          }
+          return consumer;
+        });
   }
 
   public Collection<ConsumerHistory> listConsumers() {
@@ -93,11 +106,42 @@ public final class Oracle {
   /** Checks a cluster state that the metadata store has just accepted. */
   public void checkClusterState(ClusterState state) {
     maxFeatureLevel = Math.max(maxFeatureLevel, state.featureLevel());
+    minFeatureLevel = Math.min(minFeatureLevel, state.featureLevel());
     membershipChecker.checkState(state);
     for (ConsumerRegistration consumer : state.consumers().registrations()) {
       if (consumer.isExpired() && expiredConsumerIds.add(consumer.getId())) {
         getConsumer(consumer.name().name(), consumer.name().logPrefix()).checkExpiry(maxHeldBytes);
       }
+    }
+  }
+
+  /**
+   * R23: checks a rebuild that stops a partition. The faults cause only lossless forks, which the
+   * states prove from feature level 6 on. Below it, the rebuild and the resolution reset the
+   * cursors.
+   */
+  void checkRebuildConflict(int partition) {
+    require(
+        minFeatureLevel < Release.RELEASE_040_FEATURE_LEVEL,
+        Violation.Invariant.MEMBERSHIP,
+        "The rebuild of a lossless fork stops partition",
+        partition);
+    if (cursorResets == null) {
+      cursorResets =
+          new ArrayList<>(listConsumers().stream().map(ConsumerHistory::startDrop).toList());
+    }
+  }
+
+  /** Returns true from a rebuild that stops a partition until {@link #finishCursorResets}. */
+  public boolean isResettingCursors() {
+    return cursorResets != null;
+  }
+
+  /** Records that the metadata store is verified and has no conflict. */
+  public void finishCursorResets() {
+    if (cursorResets != null) {
+      cursorResets.forEach(reset -> reset.finishDrop(/* isAcknowledged= */ false));
+      cursorResets = null;
     }
   }
 

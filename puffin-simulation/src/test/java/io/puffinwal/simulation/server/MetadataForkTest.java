@@ -1,7 +1,6 @@
 package io.puffinwal.simulation.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
@@ -115,17 +114,17 @@ class MetadataForkTest extends RebuildFixture {
   }
 
   @Test
-  void refusesForkInWhichBothHistoriesCommittedAndKeepsEveryDisk() {
+  void stopsForkInWhichBothHistoriesCommittedAndKeepsEveryDisk() {
     commitInTwoHistories(() -> {});
-
-    assertThatThrownBy(() -> rebuildMetadata(false))
-        .hasMessageContainingAll("--accept-fork", "[a0, b0]", "[c0]");
     assertThat(cluster.listNodes()).allMatch(node -> node.listKeptCopies().isEmpty());
 
-    acceptsFork = true;
-    rebuildMetadata(false);
+    RebuildPlan plan = rebuildMetadata(false);
     cluster.runFor(SETTLING_DURATION);
 
+    assertThat(plan.nodeIdsByRivalHistory())
+        .containsExactlyInAnyOrder(List.of("a0", "b0"), List.of("c0"));
+    assertThat(cluster.getState().partitions())
+        .allMatch(membership -> membership.hasConflict() && membership.countVoters() == 0);
     assertThat(cluster.listNodes()).allMatch(node -> node.listKeptCopies().size() == 1);
   }
 
@@ -141,12 +140,10 @@ class MetadataForkTest extends RebuildFixture {
                       state.partitions().stream().map(each -> each.markLost(2)).toList()));
           cluster.runFor(SETTLING_DURATION);
         });
-    acceptsFork = true;
 
     rebuildMetadata(false);
+    resolveConflicts(List.of("a0", "b0"));
 
-    cluster.waitUntilReady();
-    cluster.runFor(SETTLING_DURATION);
     for (String name : LOG_NAMES) {
       var segment = runClient(client -> client.describeLog(name)).segments().getLast();
       var id =

@@ -30,6 +30,7 @@ import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +47,6 @@ abstract class RebuildFixture {
 
   final List<String> expectedRecords = new ArrayList<>();
   final List<String> stoppedNodeIds = new ArrayList<>();
-  boolean acceptsFork;
   ScriptedCluster cluster;
   List<String> nodeIds;
   List<String> operatorEndpoints;
@@ -189,6 +189,24 @@ abstract class RebuildFixture {
     cluster.runFor(SETTLING_DURATION);
   }
 
+  /** Names the history to keep, and waits until all nodes have restarted and joined. */
+  void resolveConflicts(List<String> trustedIds) {
+    cluster.runFor(SETTLING_DURATION);
+    trustDisks(new TrustDisks(trustedIds, List.of(), List.of(), false));
+    startNodes(nodeIds);
+    cluster.waitUntilReady();
+    cluster.runFor(SETTLING_DURATION);
+  }
+
+  Map<MemoryDisk, MemoryDisk.Snapshot> createSnapshots(List<String> ownerIds) {
+    Map<MemoryDisk, MemoryDisk.Snapshot> snapshotByDisk = new LinkedHashMap<>();
+    for (String nodeId : ownerIds) {
+      MemoryDisk disk = cluster.getNode(nodeId).getDisk();
+      snapshotByDisk.put(disk, disk.createSnapshot());
+    }
+    return snapshotByDisk;
+  }
+
   void killNodes(List<String> killedIds) {
     killedIds.forEach(cluster::killNode);
   }
@@ -244,7 +262,7 @@ abstract class RebuildFixture {
   }
 
   RebuildPlan applyRebuild(MetadataRebuild rebuild) {
-    waitForResult(rebuild.apply(acceptsFork));
+    waitForResult(rebuild.apply());
     return rebuild.getPlan();
   }
 

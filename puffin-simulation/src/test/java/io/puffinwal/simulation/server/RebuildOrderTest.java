@@ -161,7 +161,7 @@ class RebuildOrderTest extends RebuildFixture {
     cluster.getNode("c0").losePower();
     cluster.machines.replaceMetadata(Map.of());
 
-    var completion = prepareRebuild(false, Duration.ZERO).apply(false);
+    var completion = prepareRebuild(false, Duration.ZERO).apply();
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(completion).isCompleted();

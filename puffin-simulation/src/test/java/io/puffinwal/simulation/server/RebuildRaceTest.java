@@ -112,14 +112,14 @@ class RebuildRaceTest {
     cluster.startNode("b0");
     cluster.runFor(Duration.ofMillis(500));
 
-    waitForResult(rebuild.apply(false));
+    waitForResult(rebuild.apply());
   }
 
   private void assertRebuildKeepsConfirmedState(
       CompletableFuture<MetadataRebuild> pending, Runnable... afterApply) {
     ClusterState confirmed = getConfirmedState();
     MetadataRebuild rebuild = waitForResult(pending);
-    boolean isApplied = waitForResult(rebuild.apply(false).handle((_, error) -> error == null));
+    boolean isApplied = waitForResult(rebuild.apply().handle((_, error) -> error == null));
     List.of(afterApply).forEach(Runnable::run);
     cluster.runFor(Duration.ofSeconds(5));
     ClusterState rebuilt = getConfirmedState();

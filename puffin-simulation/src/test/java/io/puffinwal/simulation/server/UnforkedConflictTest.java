@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * R22: two histories of a log without a fork of the cluster state. Only c0 holds the first, as if
@@ -44,10 +43,13 @@ class UnforkedConflictTest extends RebuildFixture {
     metadataLogId = cluster.getState().getMetadataLogId(LogName.of(LOG_NAME));
   }
 
-  /** During an outage of the metadata store, c0 remains a voter and needs no join. */
+  /**
+   * A limit of the fault model: replicas compare only the epochs that both entries list. During an
+   * outage of the metadata store, c0 remains a voter and needs no join.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void archivesDoNotHideAConflict(boolean remainsVoter) {
+  void laterHistoryContinuesIfItHasArchivedTheDifferingEpochs(boolean remainsVoter) {
     Runnable endOutage = remainsVoter ? cluster.metadata.addOutage(_ -> true) : () -> {};
     Runnable reconnect = isolateThirdNode();
     MetadataEntry entry = MetadataEntry.NONE.startEpoch(1, 1, 0, 0).startEpoch(2, 2, 5, 0);
@@ -63,7 +65,10 @@ class UnforkedConflictTest extends RebuildFixture {
     endOutage.run();
     cluster.runFor(SETTLING_DURATION);
 
-    assertThat(hasConflict()).isTrue();
+    assertThat(hasConflict()).isFalse();
+    killNodes(List.of("a0"));
+    assertThat(waitForResult(waitForResult(client.openWriter(LOG_NAME)).appendRecord(new byte[1])))
+        .isEqualTo(20);
   }
 
   /** R9: an open that all voters answer leaves no marker. */
@@ -92,11 +97,12 @@ class UnforkedConflictTest extends RebuildFixture {
     assertThat(hasConflict()).isTrue();
   }
 
+  /**
+   * A limit of the fault model: the records look like a deleted segment that a stale minority has
+   * committed.
+   */
   @Test
-  @ExpectedToFail(
-      value = "The records look like a deleted segment that a stale minority has committed",
-      withExceptions = AssertionError.class)
-  void takeoverDoesNotHideTheRecordsOfAnOpenSegment() {
+  void laterHistoryContinuesIfItHasDeletedTheOpenSegmentOfTheEarlierOne() {
     runClient(client -> client.openWriter(LOG_NAME));
     cluster.runFor(SETTLING_DURATION);
     QuorumLogId segmentId = getOpenSegmentId(metadataLogId);
@@ -110,7 +116,8 @@ class UnforkedConflictTest extends RebuildFixture {
     reconnect.run();
     cluster.runFor(SETTLING_DURATION.multipliedBy(4));
 
-    assertThat(hasConflict()).isTrue();
+    assertThat(hasConflict()).isFalse();
+    assertThat(appendInPartition(0, LOG_NAME, "second-history")).isZero();
   }
 
   /** The other log shows no contradiction, because c0 has never received its lost record. */

@@ -11,14 +11,18 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.server.lifecycle.RebuildPlan;
+import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,13 +30,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** R22: the records and cursors of two histories, after an operator has accepted their fork. */
+/** R22, R23: the records and cursors of two histories that each have joins of their own. */
 @Tag("slow")
-class AcceptedForkTest extends RebuildFixture {
-  /** A segment id of release 0.2.0, which two histories both assign. */
-  private static final QuorumLogId AMBIGUOUS_ID = new QuorumLogId(LogName.of("old"), 0, 1, 0);
+class RivalForkTest extends RebuildFixture {
+  private static final List<String> SECOND_HISTORY_IDS = List.of("a0", "b0");
 
   /** The entry and the cursor of the first history survive, but its segment does not. */
   @Test
@@ -54,8 +56,8 @@ class AcceptedForkTest extends RebuildFixture {
           cluster.runFor(SETTLING_DURATION);
         },
         () -> {});
-    acceptFork();
-    cluster.waitUntilReady();
+    rebuildRivalFork();
+    resolveConflicts(SECOND_HISTORY_IDS);
 
     assertThat(appendInPartition(0, name, "after-fork")).isEqualTo(1);
 
@@ -75,11 +77,7 @@ class AcceptedForkTest extends RebuildFixture {
     commitAllRecords(name);
     cluster.runFor(SETTLING_DURATION);
     var backup = cluster.metadata.copyValues();
-    var snapshotsByDisk = new LinkedHashMap<MemoryDisk, MemoryDisk.Snapshot>();
-    for (String nodeId : nodeIds) {
-      MemoryDisk disk = cluster.getNode(nodeId).getDisk();
-      snapshotsByDisk.put(disk, disk.createSnapshot());
-    }
+    var snapshotsByDisk = createSnapshots(nodeIds);
     restartNodes(List.of(metadataNodeIds.getFirst()));
     waitForResult(writer.appendRecord("first-history".getBytes(UTF_8)));
     // A commit by another instance has no epoch tag, as below feature level 5.
@@ -99,9 +97,48 @@ class AcceptedForkTest extends RebuildFixture {
     cluster.machines.replaceMetadata(Map.of());
     startNodes(nodeIds);
 
-    acceptFork();
+    assertThat(rebuildRivalFork().rivalPartitions()).containsExactly(0);
 
-    cluster.waitUntilReady();
+    resolveConflicts(nodeIds.stream().filter(id -> !id.equals(metadataNodeIds.getLast())).toList());
+    assertThat(listPayloads(pollPages(openConsumer(name))))
+        .endsWith("second-history-1", "second-history-2");
+  }
+
+  /**
+   * The first history commits in partition 1 without a join, and all disks of that partition are
+   * rolled back. The states equal those of a lossless fork, and the log grows past the cursor
+   * again.
+   */
+  @Test
+  void consumerSkipsNoRecordWhenAForkLooksLossless() {
+    startCluster(1, 2);
+    String name = findLog(0);
+    List<String> metadataNodeIds = listNodeIds(0);
+    List<String> segmentNodeIds = listNodeIds(1);
+    LogWriter writer = openInPartition(createClient(), 1, name);
+    commitAllRecords(name);
+    cluster.runFor(SETTLING_DURATION);
+    var backup = cluster.metadata.copyValues();
+    var snapshotsByDisk = createSnapshots(segmentNodeIds);
+    restartNodes(List.of(metadataNodeIds.getFirst()));
+    waitForResult(writer.appendRecord("first-history".getBytes(UTF_8)));
+    List<LogPage> pages = pollPages(openConsumer(name));
+    waitForResult(openConsumer(name).commitPages(pages));
+    writer.close();
+    cluster.runFor(SETTLING_DURATION);
+    killNodes(nodeIds);
+    snapshotsByDisk.forEach(MemoryDisk::restoreSnapshot);
+    cluster.machines.replaceMetadata(backup);
+    startNodes(segmentNodeIds);
+    startNodes(nodeIds);
+    startNodes(nodeIds);
+
+    assertThat(rebuildMetadata(false).rivalPartitions()).isEmpty();
+
+    cluster.runFor(SETTLING_DURATION);
+    startNodes(nodeIds);
+    assertThat(appendInPartition(1, name, "second-history-1")).isEqualTo(1);
+    appendInPartition(1, name, "second-history-2");
     assertThat(listPayloads(pollPages(openConsumer(name))))
         .endsWith("second-history-1", "second-history-2");
   }
@@ -112,32 +149,24 @@ class AcceptedForkTest extends RebuildFixture {
     commitAllRecords(findLog(0));
     createFork(() -> {}, () -> {});
 
-    acceptFork();
+    rebuildRivalFork();
+    resolveConflicts(nodeIds);
 
     assertThat(listPayloads(pollPages(openConsumer(findLog(0))))).containsExactly("record-0");
   }
 
   /** Only crashes and a restore of ZooKeeper occur, which the fault model tolerates. */
   @Test
-  @ExpectedToFail(
-      value = "Every accepted fork resets the cursors, even if it loses no record",
-      withExceptions = AssertionError.class)
   void forkWithJoinsInSeparatePartitionsKeepsTheCursors() {
     startCluster(1, 2);
     commitAllRecords(findLog(0));
     joinInSeparatePartitions(this::restartNodes);
 
-    acceptFork();
-
-    assertAllRecordsSurvive();
-    assertThat(listPayloads(pollPages(openConsumer(findLog(0))))).containsExactly("record-1");
+    assertRebuildKeepsRecordsAndCursors();
   }
 
   /** One disk is rolled back too, which the fault model also tolerates. */
   @Test
-  @ExpectedToFail(
-      value = "Every accepted fork resets the cursors, and no state proves this one lossless",
-      withExceptions = AssertionError.class)
   void forkWhoseJoinIsLeftOnOneDiskKeepsTheCursors() {
     startCluster(1, 2);
     commitAllRecords(findLog(0));
@@ -152,34 +181,106 @@ class AcceptedForkTest extends RebuildFixture {
           disk.restoreSnapshot(snapshot);
         });
 
-    acceptFork();
-
-    assertAllRecordsSurvive();
-    assertThat(listPayloads(pollPages(openConsumer(findLog(0))))).containsExactly("record-1");
+    assertRebuildKeepsRecordsAndCursors();
   }
 
   /**
-   * The registry is marked as unmigrated after the rebuild, as if neither history had copied it.
-   * The consumer commits after the rebuild, so that only the migration can reset its cursor.
+   * Only the restored store holds the first history's join, whose generation both histories have.
    */
   @Test
-  @ExpectedToFail(
-      value = "The migration resets the cursors after any accepted fork",
-      withExceptions = AssertionError.class)
-  void forkBeforeTheConsumerMigrationKeepsTheCursors() {
-    startCluster(1, 2);
-    joinInSeparatePartitions(this::restartNodes);
-    acceptFork();
+  void forkWhoseJoinWasUndoneKeepsTheCursors() {
+    startCluster(1, 1);
     commitAllRecords(findLog(0));
+    List<Map<String, VersionedValue>> backups = new ArrayList<>();
+    cluster.metadata.addWriteObserver(
+        (key, _) -> {
+          if (key.equals(StoredClusterState.KEY)) {
+            backups.add(cluster.metadata.copyValues());
+          }
+        });
+    long memberId = StoredClusterState.getLatestMemberId(cluster.getState().getMembership(0));
+    cluster.startNode("c0");
+    cluster
+        .machines
+        .getScheduler()
+        .runUntil(
+            () ->
+                StoredClusterState.getLatestMemberId(cluster.getState().getMembership(0))
+                    > memberId,
+            TIMEOUT);
+    killNodes(nodeIds);
+    var joinedValues = backups.getLast();
+    cluster.machines.replaceMetadata(backups.get(backups.size() - 2));
+    startNodes(nodeIds);
+    appendToAllLogs();
+    killNodes(nodeIds);
+    cluster.machines.replaceMetadata(joinedValues);
+    startNodes(nodeIds);
 
-    cluster.changeState(
-        state ->
-            state.withConsumers(
-                new ConsumerRegistry(state.consumers().registrations(), List.of(), false)));
-    cluster.waitUntil(() -> cluster.getState().consumers().isMigrated(), TIMEOUT);
+    assertRebuildKeepsRecordsAndCursors();
+  }
+
+  /** Level 5 records only the last join of the whole cluster. */
+  @Test
+  void losslessForkAtLevel5WaitsForTheOperatorAndLosesNoRecord() {
+    startCluster(1, 2);
+    cluster.changeState(state -> state.withFeatureLevel(Release.MIN_FEATURE_LEVEL));
+    cluster.runFor(SETTLING_DURATION);
+    commitAllRecords(findLog(0));
+    joinInSeparatePartitions(this::restartNodes);
+
+    assertThat(rebuildRivalFork().rivalPartitions()).containsExactly(0, 1);
+
+    resolveConflicts(nodeIds);
+    assertAllRecordsSurvive();
+    assertThat(listPayloads(pollPages(openConsumer(findLog(0))))).isEqualTo(expectedRecords);
+  }
+
+  /** The first history has the greater member ids, but its members' disks are rolled back. */
+  @Test
+  void resolvedConflictContinuesOnTheMembersOfTheNamedHistory() {
+    startCluster(1, 2);
+    drainNodes(List.of("a1", "b1", "c1"));
+    List<String> rolledBackIds = List.of("a0", "a1", "b0", "b1");
+    killNodes(nodeIds);
+    var backup = cluster.metadata.copyValues();
+    var snapshotsByDisk = createSnapshots(rolledBackIds);
+    startNodes(nodeIds);
+    setMode(List.of("a1", "b1"), NodeInfo.Mode.ACTIVE);
+    drainNodes(List.of("a0", "b0"));
+    restartNodes(nodeIds);
+    appendToAllLogs("first-history");
+    expectedRecords.removeLast();
+    killNodes(nodeIds);
+    snapshotsByDisk.forEach(MemoryDisk::restoreSnapshot);
+    cluster.machines.replaceMetadata(backup);
+    startNodes(rolledBackIds);
+    trustDisks(new TrustDisks(List.of("a0", "b0"), List.of("c0", "c1"), List.of(), false));
+    appendToAllLogs();
+    startNodes(nodeIds);
+    startNodes(nodeIds);
+
+    rebuildRivalFork();
+    resolveConflicts(rolledBackIds);
 
     assertAllRecordsSurvive();
-    assertThat(listPayloads(pollPages(openConsumer(findLog(0))))).containsExactly("record-1");
+  }
+
+  private void assertRebuildKeepsRecordsAndCursors() {
+    RebuildPlan plan = rebuildMetadata(false);
+    cluster.runFor(SETTLING_DURATION);
+    startNodes(nodeIds);
+
+    assertThat(plan.heads())
+        .hasSize(2)
+        .noneMatch(
+            head ->
+                plan.heads().stream()
+                    .allMatch(other -> head.lineage().includesJoins(other.lineage())));
+    assertAllRecordsSurvive();
+    assertThat(listPayloads(pollPages(openConsumer(findLog(0)))))
+        .isEqualTo(expectedRecords.subList(1, expectedRecords.size()));
+    assertThat(cluster.listNodes()).allMatch(node -> node.listKeptCopies().isEmpty());
   }
 
   private void commitAllRecords(String name) {
@@ -214,8 +315,8 @@ class AcceptedForkTest extends RebuildFixture {
   @Test
   void resolvedConflictStopsARunningConsumer() {
     commitInTwoHistories(() -> {});
-    acceptFork();
-    resolveConflicts();
+    rebuildRivalFork();
+    resolveConflicts(SECOND_HISTORY_IDS);
     LogConsumer consumer = openConsumer(LOG_NAMES.getFirst());
     waitForResult(consumer.commitPages(pollPages(consumer)));
     cluster.changeState(
@@ -223,7 +324,7 @@ class AcceptedForkTest extends RebuildFixture {
             state.withPartitions(
                 state.partitions().stream().map(Membership::markConflict).toList()));
 
-    resolveConflicts();
+    resolveConflicts(SECOND_HISTORY_IDS);
 
     assertThatThrownBy(() -> pollPages(consumer))
         .hasCauseInstanceOf(ConsumerNotFoundException.class);
@@ -251,11 +352,10 @@ class AcceptedForkTest extends RebuildFixture {
         },
         () -> appendInPartition(segmentPartition, name, "second-history"));
 
-    acceptFork();
+    rebuildRivalFork();
 
     assertThat(cluster.getState().getMembership(0).hasConflict()).isTrue();
-    assertThat(cluster.getState().getMembership(1).hasConflict()).isFalse();
-    resolveConflicts();
+    resolveConflicts(SECOND_HISTORY_IDS);
     var records = runClient(client -> client.openReader(name).readRecords(1, 2, 1 << 10));
     assertThat(records)
         .extracting(record -> new String(record.payload(), UTF_8))
@@ -272,10 +372,10 @@ class AcceptedForkTest extends RebuildFixture {
         () -> writeEpochs(name, 60, "first-history"),
         () -> writeEpochs(name, secondEpochCount, "second-history"));
 
-    acceptFork();
+    rebuildRivalFork();
 
     assertThat(cluster.getState().getMembership(0).hasConflict()).isTrue();
-    resolveConflicts();
+    resolveConflicts(SECOND_HISTORY_IDS);
     var records = runClient(client -> client.openReader(name).readRecords(1, 2, 1 << 10));
     assertThat(records)
         .extracting(record -> new String(record.payload(), UTF_8))
@@ -286,15 +386,12 @@ class AcceptedForkTest extends RebuildFixture {
   void archivesDoNotHideTheRecordsOfAnOpenSegment() {
     createForkInArchivedEmptyEpoch();
 
-    acceptFork();
+    rebuildRivalFork();
 
     assertThat(cluster.getState().getMembership(0).hasConflict()).isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the join compares an open segment, and it does not wait for an archive",
-      withExceptions = AssertionError.class)
   void unavailableArchiveDoesNotHideTheRecordsOfAnOpenSegment() {
     createForkInArchivedEmptyEpoch();
     Runnable allowReads =
@@ -304,7 +401,7 @@ class AcceptedForkTest extends RebuildFixture {
             .addDropFilter(
                 delivery -> delivery.message() instanceof Read read && read.id().isArchive());
 
-    acceptFork();
+    rebuildRivalFork();
     cluster.runFor(TIMEOUT);
     allowReads.run();
     cluster.runFor(TIMEOUT);
@@ -332,41 +429,22 @@ class AcceptedForkTest extends RebuildFixture {
     client.close();
   }
 
+  /** The logs of both histories agree, so the operator may name all nodes. */
   @Test
-  void takeoversWithoutRecordsAreNoConflict() {
+  void takeoversWithoutRecordsLoseNoRecordIfAllNodesAreNamed() {
     startCluster(1, 1);
-    Runnable openLogs = () -> LOG_NAMES.forEach(name -> runClient(each -> each.openWriter(name)));
     createFork(
         () -> {
           for (int count = 0; count < 10; count++) {
-            openLogs.run();
+            LOG_NAMES.forEach(name -> runClient(client -> client.openWriter(name)));
           }
-          storeSegment(List.of("c0"), AMBIGUOUS_ID, List.of("equal"));
         },
-        () -> storeSegment(List.of("a0", "b0"), AMBIGUOUS_ID, List.of("equal", "later")));
+        () -> {});
 
-    acceptFork();
+    rebuildRivalFork();
+    resolveConflicts(nodeIds);
 
     assertAllRecordsSurvive();
-  }
-
-  @Test
-  void replacesTheLosingRecordsOfAnAmbiguousSegment() {
-    startCluster(1, 1);
-    String padding = "x".repeat(100 << 10);
-    createFork(
-        () -> storeSegment(List.of("c0"), AMBIGUOUS_ID, List.of(padding, padding, "first-history")),
-        () ->
-            storeSegment(
-                List.of("a0", "b0"), AMBIGUOUS_ID, List.of(padding, padding, "second-history")));
-
-    acceptFork();
-
-    assertThat(cluster.getState().getMembership(0).hasConflict()).isTrue();
-    resolveConflicts();
-    for (String nodeId : nodeIds) {
-      assertThat(readPayloads(nodeId, AMBIGUOUS_ID, 2)).containsExactly("second-history");
-    }
   }
 
   /** The second history ends in epoch 4 at the latest. */
@@ -379,18 +457,11 @@ class AcceptedForkTest extends RebuildFixture {
         .anyMatch(segment -> segment.epoch() > 1 && segment.epoch() <= 4);
   }
 
-  private void acceptFork() {
-    acceptsFork = true;
-    assertThat(rebuildMetadata(false).nodeIdsByRivalHistory()).hasSize(2);
+  private RebuildPlan rebuildRivalFork() {
+    RebuildPlan plan = rebuildMetadata(false);
+    assertThat(plan.nodeIdsByRivalHistory()).hasSize(2);
     cluster.runFor(SETTLING_DURATION);
     startNodes(nodeIds);
-  }
-
-  private void resolveConflicts() {
-    cluster.runFor(SETTLING_DURATION);
-    trustDisks(new TrustDisks(List.of("a0", "b0"), List.of(), List.of(), false));
-    startNodes(nodeIds);
-    cluster.waitUntilReady();
-    cluster.runFor(SETTLING_DURATION);
+    return plan;
   }
 }
