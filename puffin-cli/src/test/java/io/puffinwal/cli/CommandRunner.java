@@ -58,6 +58,10 @@ final class CommandRunner {
     if (ports == null) {
       ports = PortReservation.reserveRange(0, PORT_COUNT);
     }
+    if (release != null && release.version().equals("0.1.0")) {
+      // That release refuses a range that its caller has reserved.
+      ports.close();
+    }
     JsonNode manifest =
         runSuccessfully(
                 "local start --directory cluster --node-capacity 256MiB --base-port %d -o json %s"

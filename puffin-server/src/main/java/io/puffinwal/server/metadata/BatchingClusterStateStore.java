@@ -125,7 +125,8 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   /**
    * Lets a rebuild of the metadata store rely on the present {@link #getLatest}.
    *
-   * @param version see {@link RebuildPromise#getVersion}; 0 for a rebuild of release 0.3.0
+   * @param version see {@link RebuildPromise#getVersion}. If it is 0, the promise ends with the
+   *     next acceptable read
    */
   public void promiseRebuild(long version) {
     promisedVersion = Math.max(promisedVersion, version);
@@ -470,7 +471,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       LOGGER.error("Node {} keeps its last membership. {}", nodeId, newRefusal.formatMessage());
     } else if (newRefusal == null && refusal != null) {
       LOGGER.info("Node {} accepts the metadata store again", nodeId);
-      // A rebuild of release 0.3.0 relies on a reported refusal, which this read may precede.
+      // A rebuild may rely on a reported refusal, which this read may precede.
       promiseRebuild(0);
       readBackoff.resetDelay();
     }

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.AppendResponse;
@@ -57,6 +58,9 @@ import java.util.Set;
  * messages.
  */
 final class MessageChecker implements SimulatedNetwork.Observer {
+  /** Message types from this code on were introduced with level 6. */
+  private static final int FIRST_LEVEL_6_MESSAGE_CODE = 140;
+
   private final Oracle oracle;
   private final FrameChecker frames;
 
@@ -84,6 +88,12 @@ final class MessageChecker implements SimulatedNetwork.Observer {
     if (oracle.scheduler.isTracing()) {
       traceDelivery(delivery);
     }
+    oracle.require(
+        message.getType().getCode() < FIRST_LEVEL_6_MESSAGE_CODE
+            || oracle.getMaxFeatureLevel() >= Release.RELEASE_040_FEATURE_LEVEL,
+        Invariant.FEATURE_LEVEL,
+        "A message was sent below its feature level:",
+        message.getType());
     if (message instanceof Failure failure) {
       oracle.countPathIf(
           failure.code() == Failure.Code.WRONG_IDENTITY, RarePath.WRONG_NODE_REACHED);

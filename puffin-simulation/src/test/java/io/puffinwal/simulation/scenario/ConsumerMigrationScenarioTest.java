@@ -131,6 +131,19 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
     assertThat(listSequences(pollUntil(consumer, 6))).containsExactly(2L, 3L, 4L, 5L);
   }
 
+  /** A drop frees the cursors whose limit may block the migration of other consumers. */
+  @RepeatedTest(SEED_COUNT)
+  void dropDoesNotWaitForTheCursorMigration() {
+    stopClusterWithFormat2Consumer();
+    dropMessages(ConsumerMigrationScenarioTest::isMigrationRead);
+    cluster.listNodes().forEach(SimulatedNode::start);
+    waitUntil(() -> cluster.getState().consumers().hasUnmigratedCursors());
+
+    waitForValue(startClient().dropConsumer(getFeed()));
+
+    assertThat(cluster.getState().consumers().registrations()).isEmpty();
+  }
+
   private boolean isCursorCopied() {
     ConsumerRegistry registry = cluster.getState().consumers();
     return registry.isMigrated() && registry.registrations().getFirst().format2Id() == 0;

@@ -117,7 +117,7 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
         vote -> vote.response().stateVersion() <= state.version();
     ConsumerRegistry registry = state.consumers();
     if (registry.isMigrated()
-        ? registry.hasUnmigratedCursors()
+        ? registry.hasUnmigratedCursors() && !acceptsPartialRegistry
         : registry.registrations().isEmpty()) {
       scope.recordProblem(
           "the nodes are migrating the consumers of an earlier release, which needs ZooKeeper and a quorum of every partition");
