@@ -1,3 +1,5 @@
+Superseded in part by [token-offset](token-offset.md).
+
 # Restored logs that have no reservation
 
 2027-01-09. Left open by a developer (a model) in [restored-epochs](restored-epochs.md). In each case `resolveAppend` can be wrong about an append of the source.

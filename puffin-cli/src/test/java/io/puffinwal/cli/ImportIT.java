@@ -122,10 +122,14 @@ class ImportIT {
       runner.runCommand("log append token --epoch 8", "c\n").assertExitCode(0);
       runner.runCommand("log append deleted --epoch 3", "a\n").assertExitCode(0);
       runner.runCommand("log append chosen", "b\n").assertExitCode(0);
+      runner.runCommand("log append chosen --epoch 3", "c\n").assertExitCode(0);
+      runner.runCommand("log append omitted", "a\nb\n").assertExitCode(0);
 
       assertThat(runner.runSuccessfully("log resolve token --epoch 8 --sequence 2").stdout())
           .isEqualTo("committed\n");
-      for (String arguments : List.of("token --epoch 7", "deleted --epoch 2", "chosen --epoch 3")) {
+      for (String arguments :
+          List.of(
+              "token --epoch 7", "deleted --epoch 2", "chosen --epoch 3", "omitted --epoch 1")) {
         assertThat(runner.runCommand("log resolve " + arguments + " --sequence 1").stderr())
             .contains("expired");
       }
@@ -218,6 +222,9 @@ class ImportIT {
       source.runSuccessfully("log import --accept-unverified " + file);
       source.runCommand("log append idle --epoch 7", "a\n").assertExitCode(0);
       source.runSuccessfully("log recover idle --epoch 9 --yes");
+      // The open without a token skips epochs, so the export must state the token offset.
+      source.runSuccessfully("log recover skipped --yes");
+      source.runCommand("log append skipped --epoch 9", "a\n").assertExitCode(0);
     } finally {
       source.stopCluster();
     }
@@ -232,7 +239,7 @@ class ImportIT {
     try {
       target.runSuccessfully("log import " + file);
 
-      for (String name : List.of("idle", "payments")) {
+      for (String name : List.of("idle", "payments", "skipped")) {
         target.runCommand("log append " + name + " --epoch 8", "x\n").assertExitCode(1);
         assertThat(target.runCommand("log append " + name + " --epoch 10", "b\n").stdout())
             .isEqualTo("1\n");

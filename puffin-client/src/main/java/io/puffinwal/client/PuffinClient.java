@@ -58,6 +58,11 @@ public interface PuffinClient extends AutoCloseable {
    * Like {@link #openWriter(String)}, at the application's own fencing token. An epoch can be used
    * by one call only, whether or not that call succeeds.
    *
+   * <p>The writer's epoch is the token, with one exception. After a restore, an open without a
+   * token skips to a very high epoch. The log still accepts small tokens in their order, and adds
+   * the skipped amount to them. Resolve appends by {@link LogWriter#getEpoch}, which covers both
+   * cases.
+   *
    * @param epoch from 1 to 2^62
    * @return the writer; fails with {@link FencedException} unless {@code epoch} exceeds every epoch
    *     that has opened the log

@@ -36,6 +36,7 @@ public final class PuffinClientBuilder {
   private int maxEntryItemCount = 512;
   private Map<String, Long> firstSequences = Map.of();
   private Map<String, Long> lastSourceEpochs = Map.of();
+  private Map<String, Long> sourceTokenOffsets = Map.of();
   private int maxInFlightAppendsPerLog = 64;
   private int maxPendingAppendsPerLog = 4096;
   private long maxPendingBytes = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
@@ -142,6 +143,18 @@ public final class PuffinClientBuilder {
   public PuffinClientBuilder setLastSourceEpochs(Map<String, Long> epochsByName) {
     epochsByName.forEach((name, epoch) -> checkMinimum("The last epoch of " + name, epoch, 0));
     lastSourceEpochs = Map.copyOf(epochsByName);
+    return this;
+  }
+
+  /**
+   * Sets, by log name, the {@code tokenOffset} of an export: the amount by which the source's
+   * epochs exceeded its fencing tokens, because it had been restored itself. The restored log then
+   * accepts the same tokens as its source. It needs {@link #setLastSourceEpochs} and feature level
+   * 6. Default: 0.
+   */
+  public PuffinClientBuilder setSourceTokenOffsets(Map<String, Long> offsetsByName) {
+    offsetsByName.forEach((name, offset) -> checkMinimum("The token offset of " + name, offset, 0));
+    sourceTokenOffsets = Map.copyOf(offsetsByName);
     return this;
   }
 
@@ -321,6 +334,7 @@ public final class PuffinClientBuilder {
         maxEntryItemCount,
         firstSequences,
         lastSourceEpochs,
+        sourceTokenOffsets,
         maxInFlightAppendsPerLog,
         maxPendingAppendsPerLog,
         maxPendingBytes,

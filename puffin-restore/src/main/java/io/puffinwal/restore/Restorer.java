@@ -22,7 +22,8 @@ import java.util.function.Function;
  * <ol>
  *   <li>It compares the cluster with the source, and changes nothing unless each existing log is a
  *       prefix of the source's.
- *   <li>It appends the missing records, including the truncated ones.
+ *   <li>It marks the cluster as restored, and appends the missing records, including the truncated
+ *       ones.
  *   <li>It registers the consumers and commits their cursors.
  *   <li>It truncates the logs. The nodes then hold exactly the records that consumers need.
  * </ol>
@@ -61,11 +62,14 @@ public final class Restorer {
         clientBuilder
             .setFirstSequences(indexByName(logs, SourceLog::firstSequence))
             .setLastSourceEpochs(indexByName(logs, SourceLog::lastEpoch))
+            .setSourceTokenOffsets(indexByName(logs, SourceLog::tokenOffset))
             .build()) {
       var consumers = new ConsumerRestorer(client, source);
       List<LogRestorer> restorers =
           logs.stream().map(log -> new LogRestorer(client, source, log, settings)).toList();
       runConcurrently(restorers, restorer -> restorer.verifyTarget(consumers));
+      admin.startRestore(
+          source.listConsumers().stream().filter(SourceConsumer::isExpired).toList());
 
       // The writers stay open, because another open could consume an application's next token.
       Map<SourceLog, LogWriter> untruncatedWriters = new ConcurrentHashMap<>();

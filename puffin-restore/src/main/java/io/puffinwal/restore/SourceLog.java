@@ -7,6 +7,7 @@ package io.puffinwal.restore;
  * @param isDeleted if true, the log has no records, and continues at {@code endSequence} if it is
  *     created again
  * @param lastEpoch the greatest epoch that the source is known to have granted
+ * @param tokenOffset the amount by which the source's epochs exceeded its fencing tokens, or 0
  * @param lastTimestampMillis the timestamp of its last record, or 0
  */
 public record SourceLog(
@@ -16,6 +17,7 @@ public record SourceLog(
     long endSequence,
     boolean isDeleted,
     long lastEpoch,
+    long tokenOffset,
     long lastTimestampMillis) {
   /** Throws {@link IllegalArgumentException} unless the sequences ascend. */
   public SourceLog {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogRecord;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,6 +47,9 @@ class RestorerTest {
   private final List<String> assignedNames = new ArrayList<>();
   private boolean capsTimestamps;
 
+  /** Null until the restore has marked the cluster. */
+  private @Nullable List<SourceConsumer> expiredConsumers;
+
   @AfterEach
   void closeCluster() {
     client.close();
@@ -64,6 +69,16 @@ class RestorerTest {
     assertDelivery("new", 10, 20);
     assertDelivery("current", 18, 20);
     assertThat(assignedNames).containsExactly("lagging", "new", "current");
+  }
+
+  @Test
+  void passesAnExpiredConsumerToTheAdminInsteadOfOpeningIt() {
+    var expired = new SourceConsumer("expired", "ledger/", "", true, Map.of());
+
+    restore(List.of(HELD_LOG), expired, LAGGING_CONSUMER);
+
+    assertThat(expiredConsumers).containsExactly(expired);
+    assertThat(client.listConsumers().join()).map(ConsumerInfo::name).containsExactly("lagging");
   }
 
   @Test
@@ -94,7 +109,7 @@ class RestorerTest {
 
   @Test
   void repetitionOpensNoRestoredLog() {
-    SourceLog deleted = new SourceLog("ledger/deleted", 3, 3, 3, true, 1, 0);
+    SourceLog deleted = new SourceLog("ledger/deleted", 3, 3, 3, true, 1, 0, 0);
     restore(List.of(deleted, HELD_LOG), LAGGING_CONSUMER);
 
     restore(List.of(deleted, HELD_LOG), LAGGING_CONSUMER);
@@ -139,6 +154,7 @@ class RestorerTest {
         .hasMessageContaining("log=ledger/used exists with other records");
 
     assertThat(client.listLogs("").join()).containsExactly("ledger/used");
+    assertThat(expiredConsumers).isNull();
     assertThat(client.listConsumers().join()).isEmpty();
   }
 
@@ -165,7 +181,7 @@ class RestorerTest {
   @Test
   void restoresRecordsFromTheFutureOnlyWithCappedTimestamps() {
     long futureMillis = System.currentTimeMillis() + Duration.ofDays(365).toMillis();
-    SourceLog log = new SourceLog("ledger/future", 0, 0, 2, false, 1, futureMillis);
+    SourceLog log = new SourceLog("ledger/future", 0, 0, 2, false, 1, 0, futureMillis);
     assertThatThrownBy(() -> restore(List.of(HELD_LOG, log)))
         .hasMessageContaining("--cap-timestamps");
     assertThat(client.listLogs("").join()).isEmpty();
@@ -241,6 +257,11 @@ class RestorerTest {
     var admin =
         new RestoreAdmin() {
           @Override
+          public void startRestore(List<SourceConsumer> newExpiredConsumers) {
+            expiredConsumers = newExpiredConsumers;
+          }
+
+          @Override
           public void assignConsumer(SourceConsumer consumer) {
             if (remainingStepCount.getAndDecrement() <= 0) {
               throw new IllegalStateException("Injected failure of a request");
@@ -255,7 +276,7 @@ class RestorerTest {
   private static SourceLog createLog(
       String name, long firstSequence, long truncationPoint, long endSequence) {
     return new SourceLog(
-        name, firstSequence, truncationPoint, endSequence, false, 1, 1000 + endSequence - 1);
+        name, firstSequence, truncationPoint, endSequence, false, 1, 0, 1000 + endSequence - 1);
   }
 
   private static SourceConsumer createConsumer(String name, Map<String, Long> cursorsByLogName) {

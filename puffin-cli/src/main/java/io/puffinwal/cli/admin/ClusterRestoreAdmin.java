@@ -1,9 +1,11 @@
 package io.puffinwal.cli.admin;
 
 import io.puffinwal.console.ClientOptions;
+import io.puffinwal.protocol.message.StartRestore;
 import io.puffinwal.restore.RestoreAdmin;
 import io.puffinwal.restore.SourceConsumer;
 import io.puffinwal.server.metadata.ClusterOperationException;
+import java.util.List;
 
 /** Sends the administrative requests of a restore to the cluster of a command's flags. */
 public final class ClusterRestoreAdmin implements RestoreAdmin, AutoCloseable {
@@ -13,6 +15,20 @@ public final class ClusterRestoreAdmin implements RestoreAdmin, AutoCloseable {
   public ClusterRestoreAdmin(ClientOptions options) {
     connection = AdminConnection.open(options);
     usesTls = options.getTlsFiles().isPresent();
+  }
+
+  @Override
+  public void startRestore(List<SourceConsumer> expiredConsumers) {
+    connection
+        .getAdmin()
+        .startRestore(
+            new StartRestore(
+                expiredConsumers.stream()
+                    .map(
+                        consumer ->
+                            new StartRestore.ExpiredConsumer(
+                                consumer.name(), consumer.logPrefix(), consumer.principal()))
+                    .toList()));
   }
 
   /** A failure only warns: the consumer keeps its records, and its opens name the wrong owner. */

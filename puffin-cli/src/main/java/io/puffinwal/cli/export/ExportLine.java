@@ -1,5 +1,6 @@
 package io.puffinwal.cli.export;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -48,6 +49,7 @@ public sealed interface ExportLine {
    * @param sequence null if no given directory has a metadata entry that lists the segment
    * @param lastEpoch the last epoch in the log's metadata entry or reservation, which may have no
    *     record; 0 if no given directory has an entry, and absent in an export of version 0.3.0
+   * @param tokenOffset the amount by which the log's epochs exceed its fencing tokens; absent if 0
    * @param index the record's offset in the segment
    * @param committed false if these disks do not prove a commit; it may still have been
    *     acknowledged
@@ -63,6 +65,7 @@ public sealed interface ExportLine {
       @JsonProperty(required = true) @Nullable Long sequence,
       long epoch,
       long lastEpoch,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long tokenOffset,
       int segmentOrdinal,
       long index,
       boolean committed,

@@ -95,7 +95,7 @@ final class ExportReader {
     Trailer actual = digest.computeTrailer();
     if (!actual.equals(trailer)) {
       throw new CommandException(
-          "%s has changed since its export: lineCount=%d expectedLineCount=%d sha256=%s expectedSha256=%s. Use an intact copy, and select logs with --prefix. If the change is intended, remove the trailer and pass --accept-unverified."
+          "%s has changed since its export: lineCount=%d expectedLineCount=%d sha256=%s expectedSha256=%s. A value, a line or the order of fields differs. Use an intact copy, and select logs with --prefix. If the change is intended, remove the trailer and pass --accept-unverified."
               .formatted(
                   inputName,
                   actual.lineCount(),

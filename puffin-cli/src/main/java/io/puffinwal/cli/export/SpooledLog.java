@@ -19,6 +19,7 @@ final class SpooledLog {
   private long truncationPoint;
   private long endSequence;
   private long lastEpoch;
+  private long tokenOffset;
   private long lastTimestampMillis;
   private boolean isDeleted;
   private boolean hasEndLine;
@@ -59,6 +60,7 @@ final class SpooledLog {
               .formatted(name, line.sequence(), endSequence));
     }
     lastEpoch = Math.max(lastEpoch, Math.max(line.epoch(), line.lastEpoch()));
+    tokenOffset = Math.max(tokenOffset, line.tokenOffset());
     if (payload == null) {
       hasEndLine = true;
       isDeleted = line.deleted();
@@ -95,6 +97,7 @@ final class SpooledLog {
         endSequence,
         isDeleted,
         lastEpoch,
+        tokenOffset,
         lastTimestampMillis);
   }
 }

@@ -39,14 +39,15 @@ final class RecordExporter {
   private final Map<LogName, Map<QuorumLogId, List<Replica>>> replicasByName = new TreeMap<>();
   private final Map<LogName, List<ReplicaState>> metadataStatesByName = new HashMap<>();
 
-  /** The end sequence and the last epoch of a deleted log. */
-  private record Deletion(long endSequence, long epoch) {
+  /** The end sequence, the last epoch and the token offset of a deleted log. */
+  private record Deletion(long endSequence, long epoch, long tokenOffset) {
     Deletion(MetadataEntry entry) {
-      this(entry.truncationPoint(), Reservation.getLastEpoch(entry));
+      this(entry.truncationPoint(), Reservation.getLastEpoch(entry), entry.tokenOffset());
     }
 
     Deletion selectLater(Deletion other) {
-      return new Deletion(Math.max(endSequence, other.endSequence), Math.max(epoch, other.epoch));
+      Deletion later = other.epoch > epoch ? other : this;
+      return new Deletion(Math.max(endSequence, other.endSequence), later.epoch, later.tokenOffset);
     }
   }
 
@@ -192,7 +193,7 @@ final class RecordExporter {
             exportSegment(
                 id,
                 segment,
-                Reservation.getLastEpoch(entry),
+                entry,
                 segment == null ? 0 : Math.max(0, releasedSequence - segment.startSequence()),
                 startSequence,
                 replicas);
@@ -224,8 +225,7 @@ final class RecordExporter {
             .filter(segment -> segment.getId(id.name()).equals(id))
             .mapToLong(segment -> segment.endSequence() - segment.startSequence())
             .sum();
-    String contradiction =
-        exportSegment(id, null, Reservation.getLastEpoch(entry), listedCount, 0, replicas);
+    String contradiction = exportSegment(id, null, entry, listedCount, 0, replicas);
     problems.add(
         "Records that log=%s omits are from a fenced writer or from another history: %s."
             .formatted(
@@ -305,6 +305,7 @@ final class RecordExporter {
               endSequence,
               /* epoch= */ lastEpoch,
               lastEpoch,
+              entry.tokenOffset(),
               segment.ordinal(),
               endSequence - segment.startSequence(),
               /* committed= */ true,
@@ -326,6 +327,7 @@ final class RecordExporter {
               deletion.endSequence,
               deletion.epoch,
               /* lastEpoch= */ deletion.epoch,
+              deletion.tokenOffset,
               /* segmentOrdinal= */ 0,
               /* index= */ 0,
               /* committed= */ true,
@@ -409,7 +411,7 @@ final class RecordExporter {
   private @Nullable String exportSegment(
       QuorumLogId id,
       @Nullable Segment segment,
-      long lastEpoch,
+      MetadataEntry entry,
       long minIndex,
       long startSequence,
       List<Replica> replicas) {
@@ -459,7 +461,8 @@ final class RecordExporter {
                         id.name().toString(),
                         segment == null ? null : segment.startSequence() + recordIndex,
                         id.epoch(),
-                        lastEpoch,
+                        Reservation.getLastEpoch(entry),
+                        entry.tokenOffset(),
                         id.ordinal(),
                         recordIndex,
                         recordIndex < commitEnd,

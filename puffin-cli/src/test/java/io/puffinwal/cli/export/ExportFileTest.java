@@ -246,6 +246,6 @@ class ExportFileTest {
       long lastEpoch,
       long lastTimestampMillis) {
     return new SourceLog(
-        name, first, truncationPoint, end, isDeleted, lastEpoch, lastTimestampMillis);
+        name, first, truncationPoint, end, isDeleted, lastEpoch, 0, lastTimestampMillis);
   }
 }

@@ -21,6 +21,8 @@ import java.util.UUID;
  * @param formerAddresses written and read only by release 0.3.1, whose checksum of a state covers
  *     them. They are passed on unchanged until the feature level is raised
  * @param historyNumber R26: raised whenever records may have been lost, and 0 below feature level 6
+ * @param isRestored R13: whether a restore has started in this cluster. It never becomes false
+ *     again, and is false below feature level 6
  */
 @RecordBuilder
 public record ClusterState(
@@ -34,7 +36,8 @@ public record ClusterState(
     ConsumerRegistry consumers,
     int featureLevel,
     List<String> formerAddresses,
-    long historyNumber)
+    long historyNumber,
+    boolean isRestored)
     implements ClusterStateBuilder.With {
   public ClusterState {
     zones = List.copyOf(zones);
@@ -63,7 +66,8 @@ public record ClusterState(
         ConsumerRegistry.EMPTY,
         Release.CURRENT.maxFeatureLevel(),
         List.of(),
-        0);
+        0,
+        /* isRestored= */ false);
   }
 
   /** Returns the node, which must be registered. */

@@ -19,7 +19,9 @@ public final class ClusterStateCodec {
   /** Written only for a state in which release 0.3.1 has recorded former addresses. */
   private static final int FORMAT_VERSION_WITH_FORMER_ADDRESSES = 4;
 
-  /** Written only if the history number is above 0, which needs feature level 6. */
+  /**
+   * Written only for a history number above 0 or a restored cluster, which need feature level 6.
+   */
   private static final int FORMAT_VERSION_WITH_HISTORY_NUMBER = 5;
 
   private static final int FIRST_FORMAT_VERSION_WITH_CONSUMERS = 3;
@@ -49,11 +51,12 @@ public final class ClusterStateCodec {
     }
     if (formatVersion >= FORMAT_VERSION_WITH_HISTORY_NUMBER) {
       Wire.writeVarLong(out, state.historyNumber());
+      out.writeBoolean(state.isRestored());
     }
   }
 
   private static int selectFormatVersion(ClusterState state) {
-    if (state.historyNumber() > 0) {
+    if (state.historyNumber() > 0 || state.isRestored()) {
       return FORMAT_VERSION_WITH_HISTORY_NUMBER;
     }
     return state.formerAddresses().isEmpty()
@@ -89,7 +92,7 @@ public final class ClusterStateCodec {
 
   /**
    * Applies the output of {@link #encodeChanges} to a state that has the same node ids, consumers,
-   * feature level, former addresses and history number.
+   * feature level, former addresses, history number and restore mark.
    */
   public static ClusterState applyChanges(ClusterState base, long version, ByteBuf in) {
     long tombstoneGeneration = Wire.readVarLong(in);
@@ -119,7 +122,8 @@ public final class ClusterStateCodec {
         base.consumers(),
         base.featureLevel(),
         base.formerAddresses(),
-        base.historyNumber());
+        base.historyNumber(),
+        base.isRestored());
   }
 
   /**
@@ -183,6 +187,7 @@ public final class ClusterStateCodec {
         formatVersion < FORMAT_VERSION_WITH_FORMER_ADDRESSES
             ? List.of()
             : Wire.readList(in, Wire::readString),
-        formatVersion < FORMAT_VERSION_WITH_HISTORY_NUMBER ? 0 : Wire.readVarLong(in));
+        formatVersion < FORMAT_VERSION_WITH_HISTORY_NUMBER ? 0 : Wire.readVarLong(in),
+        formatVersion >= FORMAT_VERSION_WITH_HISTORY_NUMBER && in.readBoolean());
   }
 }

@@ -33,6 +33,11 @@ public record ConsumerRegistration(
     ids = List.copyOf(ids);
   }
 
+  /** Returns the mark of an expired consumer's name. */
+  public static ConsumerRegistration createExpired(long id, ConsumerName name, String principal) {
+    return new ConsumerRegistration(List.of(id), name, principal, 0, false, true, 0);
+  }
+
   /** Returns the id under which an instance commits. */
   public long getId() {
     return ids.get(0);

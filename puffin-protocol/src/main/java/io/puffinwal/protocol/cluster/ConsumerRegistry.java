@@ -85,8 +85,7 @@ public record ConsumerRegistry(
         ? this
         : dropConsumer(consumer)
             .putConsumer(
-                new ConsumerRegistration(
-                    List.of(newId), consumer.name(), consumer.principal(), 0, false, true, 0));
+                ConsumerRegistration.createExpired(newId, consumer.name(), consumer.principal()));
   }
 
   /**

@@ -48,6 +48,7 @@ public enum MessageType {
   RELEASE_LIMITS(84, Right.NONE),
   WATCH_LOGS(85, Right.CONNECT),
   CHANGED_LOGS(86, Right.NONE),
+  START_RESTORE(145, Right.ADMIN),
   ASSIGN_CONSUMER(87, Right.ADMIN),
   // Code 88 is reserved: release 0.3.1 used it to reset consumers.
 

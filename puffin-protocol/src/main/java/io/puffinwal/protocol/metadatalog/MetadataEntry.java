@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param history the epochs before {@code epoch}
  * @param boundaries R26: ascending, with one for each history number above 0 under which the log
  *     was opened. They are never archived or forgotten
+ * @param tokenOffset R13: the number of epochs that opens without a token have used or skipped
+ *     since a restore, or 0. See {@link #translateToken}
  */
 @RecordBuilder
 public record MetadataEntry(
@@ -46,17 +48,29 @@ public record MetadataEntry(
     Opening opening,
     long maxTimestampMillis,
     EpochHistory history,
-    List<HistoryBoundary> boundaries)
+    List<HistoryBoundary> boundaries,
+    long tokenOffset)
     implements MetadataEntryBuilder.With {
 
   /** Stands for the entry of a log that was never created. */
   public static final MetadataEntry NONE =
       new MetadataEntry(
-          0, 0, 0, 0, 0, true, List.of(), Opening.UNKNOWN, 0, EpochHistory.EMPTY, List.of());
+          0, 0, 0, 0, 0, true, List.of(), Opening.UNKNOWN, 0, EpochHistory.EMPTY, List.of(), 0);
 
   /** Returns the segment that receives appends, or null if the log is deleted. */
   public @Nullable Segment findOpenSegment() {
     return isDeleted ? null : segments.get(segments.size() - 1);
+  }
+
+  /**
+   * R13: returns the epoch of an open with the fencing token {@code token}. Skipped epochs do not
+   * count, so that they refuse no token. A token from the offset on is an epoch itself, because the
+   * application may have derived it from one.
+   */
+  public long translateToken(long token) {
+    return token < tokenOffset && token <= Long.MAX_VALUE - tokenOffset
+        ? tokenOffset + token
+        : token;
   }
 
   /** Returns the end of the records that this entry alone proves to be committed. */
@@ -136,7 +150,8 @@ public record MetadataEntry(
         newOpening,
         maxTimestampMillis,
         history.addEpoch(epoch, epochStartSequence, endSequence, opening),
-        boundaries);
+        boundaries,
+        tokenOffset);
   }
 
   /**

@@ -18,6 +18,16 @@ public final class Reservation {
     return entry.history().oldestResolvableEpoch() > entry.epoch();
   }
 
+  /**
+   * Returns {@code entry}, or a reservation in its place if the log was never created and {@code
+   * isClusterRestored}. The source may have had that log, although the restore lacked it.
+   */
+  public static MetadataEntry reserveIfUncreated(MetadataEntry entry, boolean isClusterRestored) {
+    return isClusterRestored && entry.epoch() == MetadataEntry.NONE.epoch()
+        ? entry.withHistory(entry.history().withOldestResolvableEpoch(OFFSET))
+        : entry;
+  }
+
   /** Returns the oldest resolvable epoch that states {@code lastSourceEpoch}. */
   public static long encodeSourceEpoch(long lastSourceEpoch) {
     return OFFSET + Math.min(Math.max(1, lastSourceEpoch), MAX_SOURCE_EPOCH);

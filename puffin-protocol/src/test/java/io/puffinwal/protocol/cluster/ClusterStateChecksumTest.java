@@ -21,6 +21,7 @@ class ClusterStateChecksumTest {
                 base,
                 base.withVersion(2),
                 base.startHistory(),
+                base.withIsRestored(true),
                 base.withTombstoneGeneration(2),
                 base.withConsumers(ConsumerRegistry.UNMIGRATED),
                 base.withController("a1")));

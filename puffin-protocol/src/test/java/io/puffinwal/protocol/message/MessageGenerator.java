@@ -153,6 +153,7 @@ final class MessageGenerator {
             zones,
             nodes,
             generateList(1, generateMembership))
+        .withIsRestored(random.nextBoolean())
         .withHistoryNumber(random.nextBoolean() ? 0 : generateLong());
   }
 

@@ -13,6 +13,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.RaiseFeatureLevel;
 import io.puffinwal.protocol.message.StartRebalance;
+import io.puffinwal.protocol.message.StartRestore;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.runtime.EventLoop;
@@ -162,6 +163,11 @@ public final class AdminClient {
 
   public void assignConsumer(
       AssignConsumer request, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
+    sendChange(request, List.of(), onSuccess, onFailure);
+  }
+
+  public void startRestore(
+      StartRestore request, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
     sendChange(request, List.of(), onSuccess, onFailure);
   }
 

@@ -2,10 +2,12 @@ package io.puffinwal.server.admin;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.AssignConsumer;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.StartRestore;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
@@ -143,6 +145,16 @@ public final class ClusterAdmin implements AutoCloseable {
     var request = new AssignConsumer(name, principal);
     this.<ClusterState>execute(
         (onSuccess, onFailure) -> client.assignConsumer(request, onSuccess, onFailure), true);
+  }
+
+  /** Marks the cluster as restored. Refused below feature level 6, whose nodes may not know it. */
+  public void startRestore(StartRestore request) {
+    int featureLevel = getClusterState().featureLevel();
+    if (featureLevel < Release.RELEASE_040_FEATURE_LEVEL) {
+      throw new ClusterOperationException(StartRestore.describeLevelRefusal(featureLevel));
+    }
+    this.<ClusterState>execute(
+        (onSuccess, onFailure) -> client.startRestore(request, onSuccess, onFailure), true);
   }
 
   /** Ends the recovery delays of all nodes; the controller balances partitions continuously. */

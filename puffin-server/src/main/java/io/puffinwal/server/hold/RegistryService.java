@@ -11,6 +11,7 @@ import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.StartRestore;
 import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.server.access.AccessPolicy;
@@ -24,15 +25,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R26: executes {@link ChangeConsumer} and {@link AssignConsumer} requests on the cluster state.
- * Not thread-safe.
+ * R26: executes {@link ChangeConsumer}, {@link AssignConsumer} and {@link StartRestore} requests on
+ * the cluster state. Not thread-safe.
  */
 public final class RegistryService {
   /** With the largest memberships, the state must still fit in one value of the metadata store. */
-  private static final int MAX_REGISTRY_BYTES = 128 << 10;
+  static final int MAX_REGISTRY_BYTES = 128 << 10;
 
   /** Bounds the requests that wait for the metadata store. */
   private static final int MAX_PENDING_COUNT = 256;
@@ -41,12 +43,14 @@ public final class RegistryService {
       Failure.ofUnavailable("the node has another version of the consumer's registration");
 
   private final ClusterStateStore cluster;
+  private final RandomGenerator random;
   private final ReplicaLimit limit;
   private final Supplier<AccessPolicy> accessPolicy;
   private int pendingCount;
 
   public RegistryService(NodeContext context, Supplier<AccessPolicy> accessPolicy) {
     cluster = context.cluster();
+    random = context.loop().getRandom();
     limit = context.table().getLimit();
     this.accessPolicy = accessPolicy;
   }
@@ -54,6 +58,7 @@ public final class RegistryService {
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(MessageType.CHANGE_CONSUMER, ChangeConsumer.class, this::handleChange);
     dispatcher.register(MessageType.ASSIGN_CONSUMER, AssignConsumer.class, this::handleAssignment);
+    dispatcher.register(MessageType.START_RESTORE, StartRestore.class, this::handleRestore);
   }
 
   private void handleChange(Session session, long requestId, ChangeConsumer request) {
@@ -70,6 +75,12 @@ public final class RegistryService {
   private void handleAssignment(Session session, long requestId, AssignConsumer request) {
     Assignment assignment = new Assignment(request);
     submitChange(session, requestId, assignment::applyTo, assignment::createResponse);
+  }
+
+  private void handleRestore(Session session, long requestId, StartRestore request) {
+    var restore = new RestoreChange(request, random);
+    submitChange(
+        session, requestId, restore::applyTo, () -> restore.createResponse(cluster.getState()));
   }
 
   private void submitChange(

@@ -55,6 +55,7 @@ final class HistoryMerger {
         .withFeatureLevel(states.stream().mapToInt(ClusterState::featureLevel).max().orElseThrow())
         .withHistoryNumber(
             states.stream().mapToLong(ClusterState::historyNumber).max().orElseThrow())
+        .withIsRestored(states.stream().anyMatch(ClusterState::isRestored))
         .withNodes(nodes)
         .withConsumers(
             ranked.stream()

@@ -56,6 +56,7 @@ public final class ChangeAges {
   ChangeAges createSuccessor(ClusterState state, ClusterState next) {
     if (!state.nodes().keySet().equals(next.nodes().keySet())
         || !state.consumers().equals(next.consumers())
+        || state.isRestored() != next.isRestored()
         || state.featureLevel() != next.featureLevel()
         || state.historyNumber() != next.historyNumber()) {
       return new ChangeAges(next);

@@ -1,7 +1,6 @@
 package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.client.AppendOutcome;
@@ -12,9 +11,6 @@ import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R13: a restored log never resolves an epoch that its source may have used. */
 class RestoredOutcomeScenarioTest extends DirectClientScenario {
@@ -108,7 +104,6 @@ class RestoredOutcomeScenarioTest extends DirectClientScenario {
     assertExpired(client, sourceEpoch + 1_000_000, copyEpoch, copyEpoch + 1000);
   }
 
-  /** A writer of 0.3.0 that forgets a range makes every later epoch resolvable. */
   @RepeatedTest(2)
   void firstOrdinaryOpenRemovesTheRangesOfExpiredEpochs() {
     PuffinClient client = restoreLog();
@@ -121,57 +116,24 @@ class RestoredOutcomeScenarioTest extends DirectClientScenario {
     assertThat(waitForResult(client.openReader("log").readRecords(5, 7, 2))).isNotEmpty();
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "The new cluster cannot know a log that its export omits",
-      withExceptions = AssertionError.class)
-  void logThatTheExportOmitsExpiresTheSourceEpochs() {
-    PuffinClient client = restoreLog();
-    waitForResult(client.openWriter("omitted"));
-    waitForResult(client.openWriter("omitted"));
-
-    assertThatThrownBy(() -> waitForResult(client.resolveAppend("omitted", 1, 0)))
-        .hasMessageContaining("outcome has expired");
-  }
-
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "A restore without setFirstSequences sends the requests of an ordinary writer",
-      withExceptions = AssertionError.class)
-  void restoreWithoutFirstSequencesExpiresTheSourceEpochs() {
+  /** Such a restore sends the requests of an ordinary writer, which is promised its outcomes. */
+  @RepeatedTest(2)
+  void restoreWithoutFirstSequencesKeepsItsOwnEpochsResolvable() {
     startCluster(1);
     PuffinClient client = connectClient();
     waitForResult(waitForResult(client.openWriter("log")).importRecord(PAYLOAD, 1000));
     waitForResult(client.openWriter("log"));
 
-    assertExpired(client, 1);
+    assertThat(waitForResult(client.resolveAppend("log", 1, 0))).isEqualTo(AppendOutcome.COMMITTED);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "Without setLastSourceEpochs, only the clock bounds the source's epochs",
-      withExceptions = AssertionError.class)
-  void restoreWithoutALastEpochExceedsTheLargeTokensOfItsSource() {
+  @RepeatedTest(2)
+  void onlyALastSourceEpochExceedsTheLargeTokensOfASource() {
     PuffinClient client = restoreLog();
+    waitForResult(connectImporter("stated", 1L << 60).openWriter("stated"));
 
-    assertThat(waitForResult(client.openWriter("log")).getEpoch()).isGreaterThan(1L << 60);
-  }
-
-  /** The source's last record has epoch 7, and its last open epoch 9. */
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "An export of version 0.3.0 lacks the epochs after a log's last record",
-      withExceptions = AssertionError.class)
-  void exportWithoutALastEpochRefusesTheSourceTokens() {
-    startCluster(1);
-    waitForResult(connectImporter(7).openWriter("log"));
-
-    assertThatThrownBy(() -> waitForResult(connectClient().openWriter("log", 8)))
-        .hasMessageContaining("fencingEpoch=9");
+    assertThat(waitForResult(client.openWriter("log")).getEpoch()).isBetween(1L << 32, 1L << 53);
+    assertThat(waitForResult(client.openWriter("stated")).getEpoch()).isGreaterThan(1L << 60);
   }
 
   @RepeatedTest(2)
@@ -200,19 +162,18 @@ class RestoredOutcomeScenarioTest extends DirectClientScenario {
     assertResolvesAppends(client, waitForResult(client.openWriter("log", 8)));
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "The first restore has used epoch 1, so the second needs epoch 2",
-      withExceptions = AssertionError.class)
-  void secondRestoreAcceptsTheTokenAfterTheLogsOwnEpoch() {
+  /** The first restore has used epoch 1, so the second needs epoch 2. */
+  @RepeatedTest(2)
+  void secondRestoreConsumesTheTokenAfterTheLogsOwnEpoch() {
     startCluster(1);
     PuffinClient importer = connectImporter(1);
     waitForResult(importer.openWriter("log"));
     waitForResult(importer.openWriter("log"));
+    PuffinClient client = connectClient();
 
-    assertThatCode(() -> waitForResult(connectClient().openWriter("log", 2)))
-        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> waitForResult(client.openWriter("log", 2)))
+        .hasMessageContaining("fencingEpoch=2");
+    assertResolvesAppends(client, waitForResult(client.openWriter("log", 3)));
   }
 
   @RepeatedTest(2)

@@ -57,6 +57,7 @@ class ClusterViewTest extends MetadataFixture {
             512,
             Map.of(),
             /* lastSourceEpochs= */ Map.of(),
+            /* sourceTokenOffsets= */ Map.of(),
             1,
             1,
             1 << 20,

@@ -20,6 +20,7 @@ public record ClientSettings(
     int maxEntryItemCount,
     Map<String, Long> firstSequences,
     Map<String, Long> lastSourceEpochs,
+    Map<String, Long> sourceTokenOffsets,
     int maxInFlightAppendsPerLog,
     int maxPendingAppendsPerLog,
     long maxPendingBytes,

@@ -28,6 +28,7 @@ import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.Reservation;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.AsyncSemaphore.Requester;
@@ -137,11 +138,14 @@ public final class ReadService {
         view -> {
           MetadataEntry entry = view.entry();
           EpochHistory.Range range = entry.findFinalRange(epoch);
-          long oldestEpoch = entry.history().oldestResolvableEpoch();
-          if (entry.epoch() == 0) {
-            scope.fail(new LogNotFoundException(name.toString()));
-          } else if (epoch < oldestEpoch) {
+          long oldestEpoch =
+              Reservation.reserveIfUncreated(entry, cluster.getState().isRestored())
+                  .history()
+                  .oldestResolvableEpoch();
+          if (epoch < oldestEpoch) {
             scope.fail(new OutcomeExpiredException(name.toString(), epoch, oldestEpoch));
+          } else if (entry.epoch() == 0) {
+            scope.fail(new LogNotFoundException(name.toString()));
           } else if (range != null) {
             completeResolve(scope, name, range, sequence, future);
           } else {

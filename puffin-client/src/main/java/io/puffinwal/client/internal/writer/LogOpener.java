@@ -93,8 +93,7 @@ final class LogOpener {
     metadataLogId = cluster.getState().getMetadataLogId(name);
     ownerId = TailSettlement.generateOwnerId(cluster);
     restoredEpochs =
-        new RestoredEpochs(
-            cluster.getSettings(), name, /* hasToken= */ requestedEpoch != ANY_EPOCH);
+        new RestoredEpochs(cluster, name, requestedEpoch == ANY_EPOCH ? null : requestedEpoch);
   }
 
   /** A seal at epoch 1 opens a new log at once, and returns an existing log's promises. */
@@ -198,13 +197,33 @@ final class LogOpener {
                 startTime,
                 grants,
                 this::handleGrantedEpoch);
+      } else if (restoredEpochs.mayTranslateToken(epoch, promise) && grants.isEmpty()) {
+        retryWithTokenOffset(votes, promise);
       } else if (!canRetryAbove(promise) || (promise > epoch && hasLostRace(votes))) {
         if (votes.stream().anyMatch(vote -> vote.result() != Result.OK)) {
-          scope.fail(new FencedException(metadataLogId.name().toString(), epoch, promise));
+          failAsFenced(promise);
         }
       } else if (votes.size() >= route.getQuorumSize()) {
         retryWithSegmentHint(votes, promise);
       }
+    }
+
+    /** R13: only a quorum's refusals are sure to include an entry with the log's token offset. */
+    private void retryWithTokenOffset(List<Vote<StatusResponse>> votes, long promise) {
+      if (votes.size() < route.getQuorumSize()
+          || votes.stream().allMatch(vote -> vote.result() == Result.OK)) {
+        return;
+      }
+      MetadataEntry entry = decodeEntry(StatusCall.selectDonor(votes));
+      if (entry != null && entry.translateToken(requestedEpoch) > promise) {
+        abandonFor(entry.translateToken(requestedEpoch) - 1);
+      } else if (entry != null) {
+        failAsFenced(promise);
+      }
+    }
+
+    private void failAsFenced(long fencingEpoch) {
+      scope.fail(new FencedException(metadataLogId.name().toString(), epoch, fencingEpoch));
     }
 
     private @Nullable Attempt abandonFor(long promise) {
@@ -257,12 +276,16 @@ final class LogOpener {
       }
       donorEntry = entry;
       long minEpoch = restoredEpochs.computeMinEpoch(entry, nowMillis);
-      if (epoch >= minEpoch) {
-        settleOpenSegment(new Opening(nowMillis, grants.get(0).response().principal()));
-      } else if (requestedEpoch == ANY_EPOCH) {
-        abandonFor(minEpoch - 1);
+      long expectedEpoch =
+          requestedEpoch == ANY_EPOCH
+              ? Math.max(epoch, minEpoch)
+              : entry.translateToken(requestedEpoch);
+      if (expectedEpoch < Math.max(epoch, minEpoch)) {
+        failAsFenced(Math.max(entry.epoch(), minEpoch - 1));
+      } else if (expectedEpoch > epoch) {
+        abandonFor(expectedEpoch - 1);
       } else {
-        scope.fail(new FencedException(metadataLogId.name().toString(), epoch, minEpoch - 1));
+        settleOpenSegment(new Opening(nowMillis, grants.get(0).response().principal()));
       }
     }
 

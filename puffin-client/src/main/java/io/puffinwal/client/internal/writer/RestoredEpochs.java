@@ -3,7 +3,9 @@ package io.puffinwal.client.internal.writer;
 import static java.util.Objects.requireNonNullElse;
 
 import io.puffinwal.client.internal.cluster.ClientSettings;
+import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Reservation;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A restore writes in low epochs under a {@link Reservation}. The first ordinary open ends it,
  * and becomes the oldest resolvable epoch. If it chooses its epoch, it skips all that the source
- * can have used. An application's fencing token exceeds those by contract.
+ * can have used. An application's fencing token exceeds those by contract. The entry's token offset
+ * counts the skipped epochs, so that the log still accepts the application's next token.
  *
  * <p>An instance serves all attempts of one open. Not thread-safe.
  */
@@ -28,7 +31,10 @@ final class RestoredEpochs {
   /** The least distance from the source's last known epoch to a time-based epoch: 64 ms. */
   private static final long MIN_EPOCH_DISTANCE = 1L << 16;
 
-  private final boolean hasToken;
+  private final ClusterView cluster;
+
+  /** The application's fencing token, or null. */
+  private final @Nullable Long token;
 
   /** Null unless this client restores the log. */
   private final @Nullable Long firstSequence;
@@ -36,11 +42,20 @@ final class RestoredEpochs {
   /** Null unless the caller has verified that an existing log is a prefix of its source. */
   private final @Nullable Long lastSourceEpoch;
 
+  private final long sourceTokenOffset;
+
+  /** Read once, so that the steps of the open agree. */
+  private final boolean isClusterRestored;
+
   /** The Unix time of the first granted seal, so that every attempt skips to the same epoch. */
   private long firstSealMillis = Long.MAX_VALUE;
 
-  RestoredEpochs(ClientSettings settings, LogName name, boolean hasToken) {
-    this.hasToken = hasToken;
+  RestoredEpochs(ClusterView cluster, LogName name, @Nullable Long token) {
+    this.cluster = cluster;
+    this.token = token;
+    isClusterRestored = cluster.getState().isRestored();
+    ClientSettings settings = cluster.getSettings();
+    sourceTokenOffset = settings.sourceTokenOffsets().getOrDefault(name.toString(), 0L);
     firstSequence = settings.firstSequences().get(name.toString());
     lastSourceEpoch = settings.lastSourceEpochs().get(name.toString());
   }
@@ -51,14 +66,22 @@ final class RestoredEpochs {
     return emptyEntry.deleteLog(sequence).confirmTruncation(sequence);
   }
 
-  /** Returns the least epoch that this open may have after {@code donor}, or 0 for any. */
-  long computeMinEpoch(MetadataEntry donor, long nowMillis) {
+  /**
+   * Returns true if a refusal of {@code epoch} for {@code promise} may be due to skipped epochs.
+   */
+  boolean mayTranslateToken(long epoch, long promise) {
+    return token != null && token == epoch && promise >= MIN_SKIPPED_EPOCH_COUNT;
+  }
+
+  /** Returns the least epoch that this open may have after {@code storedDonor}, or 0 for any. */
+  long computeMinEpoch(MetadataEntry storedDonor, long nowMillis) {
+    MetadataEntry donor = Reservation.reserveIfUncreated(storedDonor, isClusterRestored);
     firstSealMillis = Math.min(firstSealMillis, nowMillis);
     if (firstSequence != null || !Reservation.isReserved(donor)) {
       return 0;
     }
     long firstEpoch = Reservation.getLastEpoch(donor) + 1;
-    if (hasToken) {
+    if (token != null) {
       return firstEpoch;
     }
     long timeBasedEpoch =
@@ -73,7 +96,8 @@ final class RestoredEpochs {
   }
 
   /** Starts, extends or ends the reservation in {@code next}, the first entry of an epoch. */
-  MetadataEntry updateReservation(MetadataEntry donor, MetadataEntry next) {
+  MetadataEntry updateReservation(MetadataEntry storedDonor, MetadataEntry next) {
+    MetadataEntry donor = Reservation.reserveIfUncreated(storedDonor, isClusterRestored);
     boolean isReserved = Reservation.isReserved(donor);
     boolean isNew = donor.epoch() == MetadataEntry.NONE.epoch();
     if (firstSequence != null
@@ -81,15 +105,45 @@ final class RestoredEpochs {
             || isNew
             || (lastSourceEpoch != null
                 && (!donor.isDeleted() || firstSequence == next.epochStartSequence())))) {
-      long lastEpoch =
-          Math.max(Reservation.getLastEpoch(next), requireNonNullElse(lastSourceEpoch, 0L));
-      return next.withHistory(
-          next.history().withOldestResolvableEpoch(Reservation.encodeSourceEpoch(lastEpoch)));
+      return reserveSourceEpochs(next);
     }
-    // No expired range remains, because version 0.3.0 lowers the oldest resolvable epoch to the
-    // successor of a range that it forgets.
-    return isReserved
-        ? next.withHistory(new EpochHistory(next.epoch(), next.history().archives(), List.of()))
-        : next;
+    long tokenOffset = donor.tokenOffset();
+    if (token != null && token == next.epoch()) {
+      // The application's tokens are epochs, so every lower token is stale.
+      tokenOffset = 0;
+    } else if (token == null && (isReserved || tokenOffset > 0 || followsSkip(donor, next))) {
+      long lastToken = Reservation.getLastEpoch(donor) - donor.tokenOffset();
+      tokenOffset = limitTokenOffset(next.epoch() - lastToken, lastToken);
+    }
+    return next.withTokenOffset(tokenOffset)
+        .withHistory(
+            isReserved
+                ? new EpochHistory(next.epoch(), next.history().archives(), List.of())
+                : next.history());
+  }
+
+  /** An open can lose the race to end a reservation, and leave its high promise behind. */
+  private boolean followsSkip(MetadataEntry donor, MetadataEntry next) {
+    return isClusterRestored && next.epoch() - donor.epoch() >= MIN_SKIPPED_EPOCH_COUNT;
+  }
+
+  /** The log then refuses both its own earlier tokens and those of its source. */
+  private MetadataEntry reserveSourceEpochs(MetadataEntry next) {
+    long ownEpoch = Reservation.getLastEpoch(next);
+    long sourceEpoch = requireNonNullElse(lastSourceEpoch, 0L);
+    long lastToken = Math.max(ownEpoch - next.tokenOffset(), sourceEpoch - sourceTokenOffset);
+    // Each later open without a token has raised the source's offset.
+    long minOffset = sourceTokenOffset == 0 ? 0 : sourceTokenOffset + MIN_SKIPPED_EPOCH_COUNT;
+    long tokenOffset = limitTokenOffset(Math.max(next.tokenOffset(), minOffset), lastToken);
+    long lastEpoch = Math.max(Math.max(ownEpoch, sourceEpoch), tokenOffset + lastToken);
+    return next.withTokenOffset(tokenOffset)
+        .withHistory(
+            next.history().withOldestResolvableEpoch(Reservation.encodeSourceEpoch(lastEpoch)));
+  }
+
+  /** Returns 0 if an entry cannot store {@code offset}, or it would translate no later token. */
+  private long limitTokenOffset(long offset, long lastToken) {
+    boolean isSupported = cluster.getState().featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL;
+    return isSupported && lastToken < offset ? offset : 0;
   }
 }
