@@ -107,6 +107,23 @@ public record MetadataEntry(
             .orElse(0);
   }
 
+  /** Returns true if this entry and {@code other} name different opens for {@code sequence}. */
+  public boolean hasOtherOpening(MetadataEntry other, long sequence) {
+    Opening own = findOpening(sequence);
+    Opening others = other.findOpening(sequence);
+    return own.isKnown() && others.isKnown() && !own.equals(others);
+  }
+
+  private Opening findOpening(long sequence) {
+    return sequence >= epochStartSequence
+        ? opening
+        : history.ranges().stream()
+            .filter(range -> range.contains(sequence))
+            .map(EpochHistory.Range::opening)
+            .findFirst()
+            .orElse(Opening.UNKNOWN);
+  }
+
   /**
    * R13, for a committed entry: returns the sequences that {@code queriedEpoch} committed, which
    * may be none, or null if that is not final yet.

@@ -26,6 +26,7 @@ final class ChainedConsumer {
   private final List<LogPage> uncommittedPages = new ArrayList<>();
 
   private final double commitChance;
+  private final double constructedCommitChance;
   private final double restartChance;
   private final double maxDelayMillis;
   private boolean isRegistered;
@@ -38,6 +39,7 @@ final class ChainedConsumer {
     this.name = name;
     this.checksPredecessors = checksPredecessors;
     commitChance = context.random.pickInt(5, 50, 100) / 100.0;
+    constructedCommitChance = context.random.pickInt(0, 0, 50) / 100.0;
     restartChance = context.random.pickInt(0, 2, 20) / 100.0;
     maxDelayMillis = context.random.pickInt(10, 300, 5000);
   }
@@ -71,9 +73,16 @@ final class ChainedConsumer {
         instance.pollPages(Duration.ofSeconds(1)),
         pages -> {
           pages.forEach(page -> checkPage(page, excludedIds));
-          uncommittedPages.addAll(pages);
+          if (context.random.drawChance(constructedCommitChance)) {
+            commitPages(
+                instance, pages, pages.stream().map(ChainedConsumer::constructPage).toList());
+          } else {
+            uncommittedPages.addAll(pages);
+          }
           if (context.random.drawChance(commitChance)) {
-            commitPages(instance);
+            List<LogPage> ownPages = List.copyOf(uncommittedPages);
+            uncommittedPages.clear();
+            commitPages(instance, ownPages, ownPages);
           }
           if (!context.isQuiescent && context.random.drawChance(restartChance)) {
             instance.close();
@@ -106,11 +115,15 @@ final class ChainedConsumer {
     }
   }
 
-  private void commitPages(LogConsumer instance) {
-    List<LogPage> pages = List.copyOf(uncommittedPages);
-    uncommittedPages.clear();
+  /** Returns a page that has only the end of {@code page}. */
+  private static LogPage constructPage(LogPage page) {
+    return new LogPage(
+        page.logName(), List.of(new LogRecord(page.getEndSequence() - 1, 0, new byte[0])));
+  }
+
+  private void commitPages(LogConsumer instance, List<LogPage> pages, List<LogPage> arguments) {
     context.handleResult(
-        instance.commitPages(pages),
+        instance.commitPages(arguments),
         _ ->
             pages.stream()
                 .flatMap(page -> page.records().stream())

@@ -148,18 +148,20 @@ public final class FalseStatementRun {
     List<SimulatedNode> nodes = nodeIds.stream().map(cluster::getNode).toList();
     Runnable endMetadataOutage = cluster.getMetadata().addOutage(_ -> true);
     runForRandomTime(100, 200);
-    stopWithUncommittedTail(nodes.get(0));
+    createUncommittedTail(nodes.get(0));
+    Runnable restoreFirstNode = stopNode(nodes.get(0));
     runForRandomTime(1, 500);
     MemoryDisk.Snapshot snapshot = nodes.get(1).getDisk().createSnapshot();
     runForRandomTime(500, 5000);
-    nodes.forEach(SimulatedNode::crash);
+    nodes.subList(1, 3).forEach(SimulatedNode::crash);
     if (random.drawChance(rollbackChance)) {
       scheduler.writeTrace(nodes.get(1), "has its disk rolled back");
       context.rollbackCount++;
       nodes.get(1).getDisk().restoreSnapshot(snapshot);
     }
     endMetadataOutage.run();
-    nodes.subList(0, 2).forEach(SimulatedNode::start);
+    restoreFirstNode.run();
+    nodes.get(1).start();
     runForRandomTime(1500, 3000);
     trustDisks(new TrustDisks(nodeIds.subList(0, 2), nodeIds.subList(2, 3), List.of(), false));
     runForRandomTime(500, 5000);
@@ -171,7 +173,7 @@ public final class FalseStatementRun {
    * Sometimes lets only {@code node} receive the last appends of one application. A lost open may
    * settle them as absent, and the open after the statement as committed.
    */
-  private void stopWithUncommittedTail(SimulatedNode node) {
+  private void createUncommittedTail(SimulatedNode node) {
     if (random.drawChance(0.5)) {
       SimulatedProcess process = pickApplication().process();
       Runnable endPartition =
@@ -185,7 +187,21 @@ public final class FalseStatementRun {
       runForRandomTime(100, 600);
       scheduler.schedule(random.drawNanos(3000, 6000), endPartition);
     }
-    node.crash();
+  }
+
+  /**
+   * Returns the task that restores {@code node}. An isolated one keeps its vote and connections.
+   */
+  private Runnable stopNode(SimulatedNode node) {
+    if (random.drawChance(0.6)) {
+      node.crash();
+      return node::start;
+    }
+    return cluster
+        .getNetwork()
+        .addPartition(
+            (source, destination) ->
+                source.equals(node.getHost()) != destination.equals(node.getHost()));
   }
 
   private void trustDisks(TrustDisks request) {

@@ -419,6 +419,45 @@ class GivenUpDiskTest extends RebuildFixture {
     assertThat(tail.end.exceptionNow()).hasMessageContaining("lost a delivered record");
   }
 
+  /**
+   * The histories of a fork can grant an epoch twice under one history number. A loss at feature
+   * level 5 has the same result, and the later number stands for that of the rebuild.
+   */
+  @Test
+  void tailFailsIfAnotherOpenerHasItsEpochAndHistoryNumber() {
+    startCluster(1, 1);
+    cluster.changeState(state -> state.withFeatureLevel(Release.MIN_FEATURE_LEVEL));
+    String name = findLog(0);
+    RecordingSubscriber tail = startTail(name);
+    loseEpochs(1, openConsumer(name));
+    assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
+
+    cluster.changeState(
+        state -> state.withFeatureLevel(Release.RELEASE_040_FEATURE_LEVEL).startHistory());
+    openAndAppend(name, "next");
+    cluster.runFor(COLLECTION_DURATION);
+
+    assertThat(tail.payloads).containsExactly("record-0", "lost");
+    assertThat(tail.end.exceptionNow()).hasMessageContaining("lost a delivered record");
+  }
+
+  @Test
+  void runningConsumerFailsIfTheCreationOfItsLogIsLost() {
+    startCluster(1, 1);
+    LogConsumer consumer = openConsumer("new-");
+    loseWrites(
+        0,
+        () -> {
+          openAndAppend("new-log", "lost");
+          assertThat(listPayloads(pollPages(consumer))).containsExactly("lost");
+        });
+
+    assertThat(openAndAppend("new-log", "replacement")).isZero();
+
+    assertThatThrownBy(() -> pollPages(consumer)).hasMessageContaining("lost a delivered record");
+    assertThat(listPayloads(pollPages(openConsumer("new-")))).containsExactly("replacement");
+  }
+
   @Test
   void standbyFailsAfterALostEpoch() {
     startCluster(1, 1);

@@ -143,6 +143,9 @@ final class PrefixFollower implements PartitionWatch.Listener {
     }
 
     void resumeAt(ReplicaState metadataLog) {
+      if (metadataLog.entry().length == 0 && failIfDeliveryIsLost(MetadataEntry.NONE)) {
+        return;
+      }
       if (CursorReader.isAbsent(metadataLog)) {
         if (hasChanged) {
           readMetadataLog();
@@ -181,16 +184,24 @@ final class PrefixFollower implements PartitionWatch.Listener {
     }
 
     /**
-     * R26: a cursor that counts lost records moves back. An instance that has delivered them fails
-     * instead, because a commit by sequence could no longer tell them from their replacements.
+     * R26: an instance that has delivered a lost record cannot move back, because a commit by
+     * sequence could then mean that record or its replacement.
      */
-    private void findStart(MetadataEntry entry, Cursors cursors) {
+    private boolean failIfDeliveryIsLost(MetadataEntry entry) {
       LogPosition delivered = getDeliveredPosition();
-      if (!entry.containsPosition(delivered)) {
-        scope.fail(
-            new ClosedException(
-                "Consumer stopped, because its log has lost a delivered record: logName=%s sequence=%d epoch=%d. Open it again, to receive the records that replace the lost ones."
-                    .formatted(logName, delivered.sequence() - 1, delivered.epoch())));
+      if (entry.containsPosition(delivered)) {
+        return false;
+      }
+      scope.fail(
+          new ClosedException(
+              "Consumer stopped, because its log has lost a delivered record: logName=%s sequence=%d epoch=%d. Open it again, to receive the records that replace the lost ones."
+                  .formatted(logName, delivered.sequence() - 1, delivered.epoch())));
+      return true;
+    }
+
+    /** R26: a cursor that counts lost records moves back. */
+    private void findStart(MetadataEntry entry, Cursors cursors) {
+      if (failIfDeliveryIsLost(entry)) {
         return;
       }
       startPosition =

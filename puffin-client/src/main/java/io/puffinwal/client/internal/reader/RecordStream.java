@@ -238,7 +238,6 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     stopRequests();
     follower = new TailFollower(service, name, scope, this);
     view = null;
-    latestEntry = MetadataEntry.NONE;
     refreshView();
   }
 
@@ -409,10 +408,12 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   /** R26: the stream would otherwise skip the records that replace the lost ones. */
   private boolean failIfRecordIsLost(LogView newView) {
     MetadataEntry entry = newView.entry();
-    if (entry.epoch() < latestEntry.epoch()) {
+    if (view != null && entry.epoch() < latestEntry.epoch()) {
       return false;
     }
-    if (!entry.containsPosition(position)) {
+    // The histories of a fork can grant one epoch under the same number. Consumers are then reset.
+    if (!entry.containsPosition(position)
+        || entry.hasOtherOpening(latestEntry, position.sequence() - 1)) {
       // A consumer decides itself whether it fails, when it starts the next stream.
       fail(
           retainedSubscriber != null
