@@ -38,6 +38,7 @@ An entry that is older than a cursor gives too low a result. A node then only re
 
 **Why the epoch is needed.** Let one voter hold uncommitted records 5 to 9 of epoch 1. Epoch 2 settles at 5 without it, and a consumer reads its records 5 to 7. The statement loses epoch 2, and the next open settles at 10 from that voter.
 The cursor 8 is below the boundary, although the consumer has never seen the present records 5 to 7. Refusing appends does not help, because they were stored before the statement.
+With the epoch ignored at boundaries, a consumer skipped a record in 20 of 278 seeds.
 
 **Why the boundary has its own epoch.** Nodes accept the writes of a client whose state is stale, so a lost owner can overwrite the first entry of the new history. A later open then starts the same number again, at a greater epoch.
 
@@ -53,13 +54,26 @@ rises, and fail if their entry or their records are gone. This is no guarantee: 
 |---|---|---|
 | 0.3.1, false statements | 1050000000-1050000299 | 29 |
 | History numbers, false statements | 1050000000-1050001499 | 0 |
-| History numbers, ordinary seeds with the unchanged oracle | 1050010000-1050011199 | 0 |
+| The same, also with a voter that keeps running, and with constructed pages | 1050002000-1050003499 | 0 |
+| History numbers, ordinary seeds with the unchanged oracle | 1050010000-1050011199, 1050012000-1050012999 | 0 |
+
+On real processes, three nodes lost the last record of 2,000 logs, and in half of them its open too. A consumer committed those records only after their replacement.
+
+| | 0.3.1 | History numbers | History numbers, true statement |
+|---|---|---|---|
+| Records that the consumer skipped | 2,000 | 0 | 0 |
+| Surviving records that it repeated | 0 | 1,000 | 0 |
+| Appends of the earlier writers | 2,000 pending after 40 s | 2,000 failed at once | 2,000 committed |
+| Takeovers of standbys that failed | 2,000 | 2,000 | 0 |
+
+The run with a true statement committed on time. The race of the standbys did not occur on 0.3.1 in this run; `standbyFailsIfItsOpenPrecedesItsNewQuery` forces it.
 
 ## Wrong guesses
 
 - The progress check first required every running tail to reach the last record. Two of 300 seeds failed with the fix. Their loss had undone a truncation whose records were already released, so the log listed records that no node had.
   A tail waits there, and skips nothing. The check now exempts a tail whose next record a new consumer does not receive either, and the manual states the limit.
 - Tags could not be deleted entirely. During a rolling upgrade, nodes of both releases compare digests of their cursors, which would differ at every commit. At level 5, nodes still store the same tag, but nothing evaluates it.
+- The first version deleted the comparison of openers too. But two histories of a fork can grant one epoch under the same number, and a tail has no cursor that a conflict resets. A tail therefore still compares the opening of its last record's epoch between entries.
 - A list type that carries the position of a page would have left `LogRecord` unchanged, but `LogPage` copies its list.
 
 ## Cost and limits
