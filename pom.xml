@@ -14,6 +14,7 @@
     <module>puffin-runtime</module>
     <module>puffin-test-support</module>
     <module>puffin-client</module>
+    <module>puffin-ownership</module>
     <module>puffin-micrometer</module>
     <module>puffin-storage</module>
     <module>puffin-server</module>
@@ -86,6 +87,11 @@
       <dependency>
         <groupId>io.puffinwal</groupId>
         <artifactId>puffin-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.puffinwal</groupId>
+        <artifactId>puffin-ownership</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -47,6 +47,10 @@
     <!-- For ModuleRulesTest. -->
     <dependency>
       <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-ownership</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
       <artifactId>puffin-micrometer</artifactId>
       <scope>test</scope>
     </dependency>

@@ -11,6 +11,7 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
   </properties>
 
   <dependencies>
@@ -19,10 +20,20 @@
       <artifactId>puffin-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-ownership</artifactId>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-core</artifactId>
       <!-- The application selects the version. -->
       <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-testkit</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

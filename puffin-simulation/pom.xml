@@ -27,6 +27,11 @@
       <artifactId>puffin-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-ownership</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

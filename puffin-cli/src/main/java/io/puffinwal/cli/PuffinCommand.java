@@ -6,6 +6,7 @@ import io.puffinwal.cli.cluster.ClusterCommand;
 import io.puffinwal.cli.consumer.ConsumerCommand;
 import io.puffinwal.cli.demo.DemoCommand;
 import io.puffinwal.cli.fault.VerifyCommand;
+import io.puffinwal.cli.group.GroupCommand;
 import io.puffinwal.cli.local.LocalCommand;
 import io.puffinwal.cli.log.LogCommand;
 import io.puffinwal.cli.node.NodeCommand;
@@ -44,6 +45,7 @@ public final class PuffinCommand implements ReadOnlyCommand {
           LocalCommand.class,
           LogCommand.class,
           ConsumerCommand.class,
+          GroupCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
           ZooKeeperCommand.class,

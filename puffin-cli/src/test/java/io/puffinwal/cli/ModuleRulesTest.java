@@ -47,6 +47,8 @@ class ModuleRulesTest {
         .definedBy("io.puffinwal.server..")
         .layer("migration")
         .definedBy("io.puffinwal.migration..")
+        .layer("ownership")
+        .definedBy("io.puffinwal.ownership..")
         .layer("micrometer")
         .definedBy("io.puffinwal.micrometer..")
         .layer("testkit")
@@ -71,8 +73,10 @@ class ModuleRulesTest {
         .mayOnlyAccessLayers("protocol", "runtime", "storage")
         .whereLayer("migration")
         .mayOnlyAccessLayers("protocol", "runtime", "storage", "server")
-        .whereLayer("micrometer")
+        .whereLayer("ownership")
         .mayOnlyAccessLayers("client")
+        .whereLayer("micrometer")
+        .mayOnlyAccessLayers("client", "ownership")
         .whereLayer("testkit")
         .mayOnlyAccessLayers("protocol", "runtime", "client", "server")
         .whereLayer("restore")
@@ -137,6 +141,7 @@ class ModuleRulesTest {
             "io.puffinwal.bench..",
             "io.puffinwal.console..",
             "io.puffinwal.micrometer..",
+            "io.puffinwal.ownership..",
             "io.puffinwal.restore..",
             "io.puffinwal.testkit..")
         .should()
@@ -187,6 +192,7 @@ class ModuleRulesTest {
                 "io.puffinwal.protocol",
                 "..protocol.cluster",
                 "..protocol.message",
+                "..ownership.internal.group",
                 "..runtime.rpc",
                 "io.puffinwal.migration",
                 "..server.controller",

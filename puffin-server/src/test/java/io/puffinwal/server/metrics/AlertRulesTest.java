@@ -12,21 +12,23 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AlertRulesTest {
   private static final Path DIRECTORY =
       Path.of(System.getProperty("puffin.home"), "deploy/monitoring");
 
-  @Test
-  void passesPromtoolTests() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"alerts", "group-alerts"})
+  void passesPromtoolTests(String baseName) throws Exception {
     assumeTrue(
         Stream.of(System.getenv("PATH").split(File.pathSeparator))
             .anyMatch(directory -> Files.isExecutable(Path.of(directory, "promtool"))),
         "promtool is not on the PATH");
 
     Process promtool =
-        new ProcessBuilder("promtool", "test", "rules", "alerts-test.yaml")
+        new ProcessBuilder("promtool", "test", "rules", baseName + "-test.yaml")
             .directory(DIRECTORY.toFile())
             .redirectErrorStream(true)
             .start();
@@ -35,11 +37,12 @@ class AlertRulesTest {
     assertThat(promtool.waitFor()).as(output).isZero();
   }
 
-  @Test
-  void everyAlertFiresInSomeTest() throws IOException {
-    assertThat(findNames("alerts-test.yaml", "alertname=\"(\\w+)\""))
+  @ParameterizedTest
+  @ValueSource(strings = {"alerts", "group-alerts"})
+  void everyAlertFiresInSomeTest(String baseName) throws IOException {
+    assertThat(findNames(baseName + "-test.yaml", "alertname=\"(\\w+)\""))
         .isNotEmpty()
-        .isEqualTo(findNames("alerts.yaml", "- alert: (\\w+)"));
+        .isEqualTo(findNames(baseName + ".yaml", "- alert: (\\w+)"));
   }
 
   private static Set<String> findNames(String fileName, String regex) throws IOException {

@@ -1,0 +1,62 @@
+# Owner groups
+
+Topic: ownership. Date: 2027-01-10. Result: A library on ordinary logs assigns hash slots with fencing tokens, and measures silence in a member's own committed heartbeats.
+
+## Problem
+
+The product exists for moving ownership, yet every application had to build it. A sharded ledger, written as a new user would, took 437 lines and had to handle eleven hazards: among them
+detecting a dead owner, a resumed process that takes all its peers for dead, finding an owner, stale reads, and snapshots that exceed a record and reach every consumer.
+Its heartbeats were appends, so when the cluster was full all three processes released all shards.
+
+Fencing already makes any assignment safe. A group therefore needs only liveness, and no store but the cluster's own logs. No rule of the protocol changes.
+
+## What the application writes
+
+| Option | Why or why not |
+|---|---|
+| The group passes a `LogWriter`, and the application changes its own state | The most flexible. But the application must lock its state against snapshots, state the sequence that a snapshot reflects, and discard speculative changes after a fencing |
+| The group applies every committed record, on the owner too, and runs requests in turn with that (chosen) | The state always equals a committed prefix, so a snapshot needs no coordination. It costs a copy of the payload and two hand-offs to an executor per append |
+
+A request's response is released only after proof of the ownership. A record that was appended after the request began and has committed is such a proof, so a write pays nothing; anything else costs one
+`verifyOwnership`. That includes exceptions: "insufficient funds" from a fenced owner is as wrong as an outdated balance. `applyRecord` gets no timestamp, because a writer does not learn the one that its record receives,
+and the owner and the standby would diverge.
+
+The client's event loop is relocated in its shaded jar, so the module has a three-method loop of its own, and uses only the client's public API. `LogStandby` was not usable: it takes no token, and its handler cannot apply backpressure from another thread.
+
+## What is assigned
+
+| Option | Why or why not |
+|---|---|
+| Each log | Simplest. But every member and router would read a table of 1,000,000 entries at its start and at each checkpoint |
+| Each log, sent to its member's own inbox | A router still needs the whole table, and so does a new coordinator before it can replace anyone |
+| 1,024 hash slots | One slot per member at 1,000 members, so no balance |
+| 16,384 slots, weighted by their logs, with empty ones omitted (chosen) | A checkpoint stays below 256 KiB. A small group is balanced log by log, since its logs rarely share a slot |
+
+Slots alone fail in two cases. If members list different logs, a slot can hold two that no single member lists. And one log that throws everywhere would drag its slot from member to member.
+Both are solved by letting a single log have its own entry, which returns to its slot later. Members compare digests of their lists, and send a list only if the coordinator lacks it.
+
+Tokens count per entry. One counter for the group would let a single log with a huge epoch raise all others.
+
+## Detecting failures
+
+- **The clock is the observer's own committed heartbeats.** While it is paused, or the cluster is unreachable or full, no silence accumulates, without a special case for each. After a stall the others get as long again to reconnect.
+- **A quorum confirms silence**, because a tail can lag for seconds. The query also reads what the tail lacks.
+- **The first candidate for coordinator follows all heartbeats**, and is in another zone. Otherwise the loss of the coordinator's zone would take two timeouts in a row.
+- **A member whose heartbeat is refused for lack of space truncates one old heartbeat instead.** Truncations commit on full nodes, so a coordinator that still has space sees progress, for as long as the member has retained heartbeats: 100 to 200 s.
+- **A new member appends to a join log, and the coordinator then lists the heartbeat logs.** Polling would query every partition each second. Names in the join log itself would serialize a mass start, since its writers fence each other.
+  Numbered heartbeat logs, which members reuse, would need no listing and no deletion, but a delayed joiner could fence an admitted member.
+
+A planned move passes through the coordinator: caught up, release, released, new owner. A successor that tails the old owner's heartbeats would save one append and one push, and was not needed for the target.
+
+## Snapshots
+
+Each log's snapshot is one chunked message in a log under another prefix. A save opens that log, and appends only if the last complete message is older, so a paused owner cannot replace its successor's snapshot.
+Using the end sequence as the fencing token would save that read. It was rejected because a failed save uses its token up, and a full cluster accepts no record that would raise it.
+
+## What failed
+
+- The grace after an outage was first kept per observed member, and any record reset it. A heartbeat from before the outage, delivered late, thus ended it: one of three seeds moved 20 logs. It is now kept once, by the observer.
+- Standbys were chosen by least load, which looked balanced. After a zone loss, though, one of 66 survivors owned 799 logs against a mean of 606. My first guess, that owners and standbys were dealt in the same order, gained almost nothing: 783.
+  The cause was the fixed order of ties, which gave a member up to 99% of its standbys from one zone. With random ties the maximum is 646.
+- A log whose callback blocked moved to another member, but stayed in the first one's list of served logs, because the removal was queued behind the blocked call.
+- Logs that failed on every member counted as load wherever they were being retried, so the balancer moved intact logs back and forth. They now count only when a new owner is chosen.

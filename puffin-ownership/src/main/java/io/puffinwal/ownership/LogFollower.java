@@ -1,0 +1,214 @@
+package io.puffinwal.ownership;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.client.LogNotFoundException;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.TruncatedException;
+import io.puffinwal.client.UnavailableException;
+import io.puffinwal.ownership.internal.io.PageSubscriber;
+import io.puffinwal.ownership.internal.io.TaskScope;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the replica of a log from its snapshot and its records: by a tail while another process
+ * owns the log, and then by a replay up to the settled end. Confined to the log's serial executor.
+ */
+final class LogFollower<S extends LogState> {
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final LogHost<S> host;
+  private final String logName;
+  private final TaskScope scope;
+  private final Consumer<Throwable> onFailure;
+  private @Nullable LogReplica<S> replica;
+  private boolean isLoading;
+
+  /** The truncation point that made the snapshot be loaded again, or 0. */
+  private long requiredSequence;
+
+  private volatile @Nullable PageSubscriber stream;
+  private boolean needsTail = true;
+  private @Nullable LogWriter writer;
+  private @Nullable Consumer<LogReplica<S>> onReplayed;
+  private @Nullable Runnable onCaughtUp;
+  private long catchUpSequence;
+
+  LogFollower(LogHost<S> host, String logName, TaskScope parent, Consumer<Throwable> onFailure) {
+    this.host = host;
+    this.logName = logName;
+    this.onFailure = onFailure;
+    scope = parent.createChild();
+  }
+
+  /** Runs {@code callback} once every record that is committed now has been applied. */
+  void catchUp(Runnable callback) {
+    advance();
+    Consumer<Long> onEnd =
+        endSequence -> {
+          Runnable previous = onCaughtUp;
+          onCaughtUp =
+              previous == null
+                  ? callback
+                  : () -> {
+                    previous.run();
+                    callback.run();
+                  };
+          catchUpSequence = endSequence;
+          advance();
+        };
+    scope.handleResult(
+        host.client.openReader(logName).getRange(),
+        range -> onEnd.accept(range.endSequenceExclusive()),
+        failure -> {
+          if (failure instanceof LogNotFoundException) {
+            onEnd.accept(0L);
+          } else {
+            retryIfUnavailable(failure, () -> catchUp(callback));
+          }
+        });
+  }
+
+  /** Loads the snapshot, unless that has started, while the caller opens the log. */
+  void prepareReplay() {
+    needsTail = false;
+    advance();
+  }
+
+  /** Passes the replica to {@code callback} when it has reached the settled end of the writer. */
+  void finishReplay(LogWriter openedWriter, Consumer<LogReplica<S>> callback) {
+    cancelStream();
+    writer = openedWriter;
+    onReplayed = callback;
+    advance();
+  }
+
+  /** Stops reading. Thread-safe. */
+  void stop() {
+    scope.close();
+    cancelStream();
+  }
+
+  void closeReplica() {
+    LogReplica<S> closed = replica;
+    replica = null;
+    if (closed != null) {
+      closed.getState().close();
+    }
+  }
+
+  private void advance() {
+    if (replica == null) {
+      loadSnapshot();
+      return;
+    }
+    long nextSequence = replica.getNextSequence();
+    if (onCaughtUp != null && nextSequence >= catchUpSequence) {
+      onCaughtUp.run();
+      onCaughtUp = null;
+    }
+    if (writer != null && nextSequence == writer.getSettledEndSequence()) {
+      stop();
+      requireNonNull(onReplayed).accept(replica);
+    } else if (writer != null && nextSequence > writer.getSettledEndSequence()) {
+      explainExcessRecords(writer, nextSequence);
+    } else if (stream == null && (writer != null || needsTail)) {
+      PageSubscriber subscriber =
+          new PageSubscriber(scope, this::applyPage, this::handleStreamFailure);
+      stream = subscriber;
+      (writer == null
+              ? host.client.openReader(logName).tailRecords(nextSequence)
+              : writer.replayRecords(nextSequence))
+          .subscribe(subscriber);
+      if (scope.isClosed()) {
+        subscriber.cancel();
+      }
+    }
+  }
+
+  /** Only a later owner, or another history of the log, has records beyond the settled end. */
+  private void explainExcessRecords(LogWriter openedWriter, long nextSequence) {
+    scope.handleResult(
+        openedWriter.verifyOwnership(),
+        verified ->
+            onFailure.accept(
+                new IllegalStateException(
+                    ("Snapshot or standby is ahead of its log: log=%s stateEndSequence=%d"
+                            + " logEndSequence=%d. Restore the log and its snapshot from the same"
+                            + " time.")
+                        .formatted(logName, nextSequence, openedWriter.getSettledEndSequence()))),
+        failure -> retryIfUnavailable(failure, this::advance));
+  }
+
+  private void loadSnapshot() {
+    if (isLoading) {
+      return;
+    }
+    isLoading = true;
+    scope.handleResult(
+        host.callStore(() -> host.settings.snapshotStore().loadSnapshot(logName)),
+        this::createReplica,
+        failure -> {
+          isLoading = false;
+          retryIfUnavailable(failure, this::advance);
+        });
+  }
+
+  private void createReplica(Optional<Snapshot> snapshot) {
+    isLoading = false;
+    long endSequence = snapshot.map(Snapshot::endSequence).orElse(0L);
+    if (endSequence < requiredSequence) {
+      throw new IllegalStateException(
+          ("Log is truncated beyond its snapshot: log=%s startSequence=%d snapshotEndSequence=%d."
+                  + " Restore the snapshot, or save one with SnapshotStore.saveSnapshot.")
+              .formatted(logName, requiredSequence, endSequence));
+    }
+    LogReplica<S> created =
+        new LogReplica<>(
+            requireNonNull(
+                host.settings.stateFactory().apply(logName), "stateFactory returned null"));
+    replica = created;
+    snapshot.ifPresent(created::loadSnapshot);
+    advance();
+  }
+
+  private void applyPage(List<LogRecord> page) {
+    requireNonNull(replica).applyPage(page);
+    advance();
+  }
+
+  private void handleStreamFailure(Throwable failure) {
+    cancelStream();
+    if (failure instanceof TruncatedException truncated) {
+      // An owner truncates only after its snapshot is durable.
+      requiredSequence = truncated.getStartSequence();
+      closeReplica();
+      advance();
+    } else if (failure instanceof LogNotFoundException && writer == null) {
+      scope.schedule(RETRY_DELAY_NANOS, this::advance);
+    } else {
+      retryIfUnavailable(failure, this::advance);
+    }
+  }
+
+  private void retryIfUnavailable(Throwable failure, Runnable retry) {
+    if (failure instanceof UnavailableException) {
+      scope.schedule(RETRY_DELAY_NANOS, retry);
+    } else {
+      onFailure.accept(failure);
+    }
+  }
+
+  private void cancelStream() {
+    PageSubscriber cancelled = stream;
+    stream = null;
+    if (cancelled != null) {
+      cancelled.cancel();
+    }
+  }
+}

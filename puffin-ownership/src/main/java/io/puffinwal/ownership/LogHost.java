@@ -1,0 +1,115 @@
+package io.puffinwal.ownership;
+
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.ownership.internal.group.Worker;
+import io.puffinwal.ownership.internal.io.GroupLoop;
+import io.puffinwal.ownership.internal.io.TaskLimiter;
+import io.puffinwal.ownership.internal.io.TaskScope;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The workers of one member's logs, and what they share. Its fields are thread-safe. */
+final class LogHost<S extends LogState> implements Worker.Factory {
+  /** The application's choices. */
+  record Settings<S>(
+      Function<String, S> stateFactory,
+      SnapshotStore snapshotStore,
+      long snapshotIntervalBytes,
+      Executor executor,
+      Duration callbackTimeout) {}
+
+  private static final Duration STORE_TIMEOUT = Duration.ofMinutes(5);
+  private static final int CHECKS_PER_CALLBACK_TIMEOUT = 8;
+
+  final PuffinClient client;
+  final GroupLoop loop;
+  final Settings<S> settings;
+  final Map<String, ServedLog<S>> servedLogByName = new ConcurrentHashMap<>();
+
+  /** After a zone loss most logs need a new standby, whose replays must not delay appends. */
+  final TaskLimiter standbyLimiter;
+
+  /** Bounds the memory of the snapshots that are being saved. */
+  final TaskLimiter snapshotLimiter;
+
+  final LongAdder takeoverCount = new LongAdder();
+  final LongAdder failureCount = new LongAdder();
+  final LongAdder snapshotCount = new LongAdder();
+  final LongAdder snapshotFailureCount = new LongAdder();
+
+  // Confined to the loop.
+  private final TaskScope scope;
+  private final Set<LogWorker<S>> workers = new LinkedHashSet<>();
+  private final CompletableFuture<Boolean> end = new CompletableFuture<>();
+  private boolean isClosing;
+
+  LogHost(PuffinClient client, GroupLoop loop, Settings<S> settings) {
+    this.client = client;
+    this.loop = loop;
+    this.settings = settings;
+    scope = new TaskScope(loop, loop);
+    standbyLimiter = new TaskLimiter(loop, 4, Duration.ofSeconds(10));
+    snapshotLimiter = new TaskLimiter(loop, 4, STORE_TIMEOUT);
+    // Counting checks instead of time ignores a pause of the whole process.
+    scope.schedulePeriodically(
+        settings.callbackTimeout().toNanos() / CHECKS_PER_CALLBACK_TIMEOUT,
+        () ->
+            List.copyOf(workers)
+                .forEach(worker -> worker.checkProgress(CHECKS_PER_CALLBACK_TIMEOUT)));
+  }
+
+  @Override
+  public Worker createWorker(String logName, Worker.Listener listener) {
+    LogWorker<S> worker = new LogWorker<>(this, logName, listener);
+    workers.add(worker);
+    return worker;
+  }
+
+  /** Thread-safe. */
+  void removeWorker(LogWorker<S> worker) {
+    scope.execute(
+        () -> {
+          workers.remove(worker);
+          checkEnd();
+        });
+  }
+
+  /** Returns a future that completes when every closed worker has made its last callback. */
+  CompletableFuture<Boolean> waitForWorkers() {
+    isClosing = true;
+    checkEnd();
+    return end;
+  }
+
+  /** Calls the snapshot store, which is application code and may block. Thread-safe. */
+  <T extends @Nullable Object> CompletableFuture<T> callStore(Supplier<CompletableFuture<T>> call) {
+    CompletableFuture<T> result =
+        CompletableFuture.completedFuture(call)
+            .thenComposeAsync(Supplier::get, settings.executor());
+    GroupLoop.Timer timer =
+        scope.schedule(
+            STORE_TIMEOUT.toNanos(),
+            () ->
+                result.completeExceptionally(
+                    new TimeoutException("Snapshot store timed out: timeout=" + STORE_TIMEOUT)));
+    return result.whenComplete((value, failure) -> timer.cancel());
+  }
+
+  private void checkEnd() {
+    if (isClosing && workers.isEmpty()) {
+      scope.close();
+      end.complete(true);
+    }
+  }
+}

@@ -1,0 +1,409 @@
+package io.puffinwal.ownership.internal.group;
+
+import static io.puffinwal.ownership.internal.group.Assignment.NO_MEMBER;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass that chooses owners, successors and standbys. A member's load is its number of items,
+ * and a moving unit counts for its successor.
+ */
+final class Balancer {
+  /** A member takes part in no further move while this many of its items are moving. */
+  static final int MAX_MOVING_ITEM_COUNT = 16;
+
+  /** Loads that differ by a smaller factor are balanced. */
+  private static final double OWNER_TOLERANCE = 1.05;
+
+  private static final double STANDBY_TOLERANCE = 1.2;
+
+  private static final Comparator<Member> BY_STANDBY_LOAD =
+      Comparator.<Member>comparingInt(member -> member.standbyCount)
+          .thenComparingInt(member -> member.tieBreaker);
+
+  private static final class Member {
+    final int id;
+    final MemberInfo info;
+    final int catalogIndex;
+
+    /** False while it is leaving, new or recovering from a failure. */
+    final boolean isEligible;
+
+    /** The units that a rebalancing may take from it. */
+    final List<Unit> movableUnits = new ArrayList<>();
+
+    int ownedCount;
+
+    /** Units with a recent failure come and go, and must not make the others move. */
+    int failingCount;
+
+    int standbyCount;
+    int movingCount;
+
+    /** With a fixed order, a member would get nearly all its standbys from one zone. */
+    int tieBreaker;
+
+    Member(int id, MemberInfo info, int catalogIndex, boolean isEligible) {
+      this.id = id;
+      this.info = info;
+      this.catalogIndex = catalogIndex;
+      this.isEligible = isEligible;
+    }
+
+    void addLoad(Unit unit, int sign) {
+      if (unit.failure == null) {
+        ownedCount += sign * unit.getSize();
+      } else {
+        failingCount += sign * unit.getSize();
+      }
+    }
+
+    int getTotalCount() {
+      return ownedCount + failingCount;
+    }
+
+    boolean isBusy() {
+      return movingCount >= MAX_MOVING_ITEM_COUNT;
+    }
+  }
+
+  private final class Unit {
+    final long key;
+    final UnitLayout.Unit content;
+    final FailureHistory.@Nullable UnitFailure failure;
+    Assignment assignment;
+
+    Unit(long key, Assignment assignment) {
+      this.key = key;
+      this.assignment = assignment;
+      content = requireNonNull(layout.findUnit(key));
+      failure = failures.findUnitFailure(key);
+    }
+
+    int getSize() {
+      return content.itemCount();
+    }
+
+    boolean isListedBy(@Nullable Member member) {
+      return member != null && content.catalogIndexes().get(member.catalogIndex);
+    }
+
+    boolean isCandidate(Member member) {
+      return isListedBy(member)
+          && !member.info.isLeaving()
+          && (failure == null || !failure.memberIds.contains(member.id));
+    }
+
+    void setAssignment(Assignment newAssignment) {
+      assignment = newAssignment;
+      table.assignments.put(key, newAssignment);
+    }
+  }
+
+  private final AssignmentTable table;
+  private final UnitLayout layout;
+  private final FailureHistory failures;
+  private final PlanTimer timer;
+  private final Random random;
+  private final Map<Integer, Member> memberById = new TreeMap<>();
+  private final List<Unit> units = new ArrayList<>();
+
+  Balancer(
+      AssignmentTable table,
+      UnitLayout layout,
+      FailureHistory failures,
+      PlanTimer timer,
+      RandomGenerator random,
+      long nowNanos) {
+    this.table = table;
+    this.layout = layout;
+    this.failures = failures;
+    this.timer = timer;
+    this.random = new Random(random.nextLong());
+    table
+        .getMembers()
+        .forEach(
+            (id, info) -> {
+              boolean isEligible =
+                  !info.isLeaving()
+                      && timer.hasPassed(failures.getEligibleNanos(info.name(), nowNanos));
+              int catalogIndex = layout.getDigests().indexOf(info.catalogDigest());
+              memberById.put(id, new Member(id, info, catalogIndex, isEligible));
+            });
+    table.getAssignments().forEach((key, assignment) -> units.add(new Unit(key, assignment)));
+  }
+
+  void assignUnits() {
+
+    units.forEach(this::removeUnlistedMembers);
+    units.removeIf(this::tryMergeIntoSlot);
+    units.forEach(this::countLoad);
+    // The largest units go first, so that the smallest level the loads.
+    units.stream()
+        .filter(unit -> unit.assignment.ownerId() == NO_MEMBER)
+        .sorted(Comparator.comparingInt(unit -> -unit.getSize()))
+        .toList()
+        .forEach(this::assignOwner);
+    units.forEach(this::startRequiredMove);
+    balanceOwners();
+    assignStandbys();
+  }
+
+  private void removeUnlistedMembers(Unit unit) {
+    Assignment assignment = unit.assignment;
+    if (!unit.isListedBy(memberById.get(assignment.standbyId()))) {
+      assignment = assignment.withStandby(NO_MEMBER);
+    }
+    if (!unit.isListedBy(memberById.get(assignment.successorId()))) {
+      assignment = assignment.withSuccessor(NO_MEMBER);
+    }
+    if (assignment.ownerId() != NO_MEMBER
+        && !unit.isListedBy(memberById.get(assignment.ownerId()))) {
+      assignment = assignment.withOwner(NO_MEMBER);
+    }
+    if (!assignment.equals(unit.assignment)) {
+      unit.setAssignment(assignment);
+    }
+  }
+
+  /** Returns true for a single item that no longer needs its own entry in the table. */
+  private boolean belongsInSlot(Unit unit) {
+    return !ItemKeys.isSlot(unit.key)
+        && unit.failure == null
+        && !layout.getRequiredUnits().containsKey(unit.key);
+  }
+
+  /** An owner keeps serving an item whose unit changes, so the merge itself moves nothing. */
+  private boolean tryMergeIntoSlot(Unit unit) {
+    if (!belongsInSlot(unit) || unit.assignment.isMoving()) {
+      return false;
+    }
+    Assignment slot = table.getUnitAssignment(ItemKeys.getSlot(unit.key));
+    int ownerId = unit.assignment.ownerId();
+    if (ownerId != NO_MEMBER && (ownerId != slot.ownerId() || slot.isMoving())) {
+      return false;
+    }
+    table.assignments.put(unit.key, null);
+    return true;
+  }
+
+  private void countLoad(Unit unit) {
+    Member owner = memberById.get(unit.assignment.ownerId());
+    Member successor = memberById.get(unit.assignment.successorId());
+    if (owner != null) {
+      (successor == null ? owner : successor).addLoad(unit, 1);
+      owner.movingCount += unit.assignment.isMoving() ? unit.getSize() : 0;
+    }
+    if (successor != null) {
+      successor.movingCount += unit.getSize();
+    }
+  }
+
+  private void assignOwner(Unit unit) {
+    if (unit.failure != null && !timer.hasPassed(unit.failure.getRetryNanos())) {
+      return;
+    }
+    Member owner = selectOwner(unit);
+    if (owner == null && unit.failure != null) {
+      unit.failure.memberIds.clear();
+      owner = selectOwner(unit);
+    }
+    if (owner != null) {
+      owner.addLoad(unit, 1);
+      unit.setAssignment(unit.assignment.withOwner(owner.id));
+    }
+  }
+
+  /** Prefers the standby, and then the eligible member with the least load. */
+  private @Nullable Member selectOwner(Unit unit) {
+    Member best = memberById.get(unit.assignment.standbyId());
+    if (best != null && unit.isCandidate(best)) {
+      return best;
+    }
+    best = null;
+    for (Member member : memberById.values()) {
+      boolean isBetter =
+          best == null
+              || (member.isEligible == best.isEligible
+                  ? member.getTotalCount() < best.getTotalCount()
+                  : member.isEligible);
+      if (isBetter && unit.isCandidate(member)) {
+        best = member;
+      }
+    }
+    return best;
+  }
+
+  /** Moves a unit off a leaving member or back to its slot, or else offers it for rebalancing. */
+  private void startRequiredMove(Unit unit) {
+    Member owner = memberById.get(unit.assignment.ownerId());
+    if (owner == null || unit.assignment.isMoving() || owner.isBusy()) {
+      return;
+    }
+    if (owner.info.isLeaving()) {
+      Member successor = selectOwner(unit);
+      if (successor == null) {
+        unit.setAssignment(unit.assignment.withReleasing());
+        timer.requestPlan();
+      } else if (!successor.isBusy()) {
+        startMove(unit, owner, successor);
+      }
+    } else if (belongsInSlot(unit)) {
+      Assignment slot = table.getUnitAssignment(ItemKeys.getSlot(unit.key));
+      Member successor = memberById.get(slot.ownerId());
+      if (successor != null
+          && successor.id != owner.id
+          && successor.isEligible
+          && !successor.isBusy()
+          && !slot.isMoving()) {
+        startMove(unit, owner, successor);
+      }
+    } else if (unit.failure == null) {
+      owner.movableUnits.add(unit);
+    }
+  }
+
+  private void startMove(Unit unit, Member owner, Member successor) {
+    owner.addLoad(unit, -1);
+    successor.addLoad(unit, 1);
+    owner.movingCount += unit.getSize();
+    successor.movingCount += unit.getSize();
+    unit.setAssignment(unit.assignment.withSuccessor(successor.id));
+  }
+
+  /** Each move lowers the sum of the squared loads, so rebalancing ends. */
+  private void balanceOwners() {
+    List<Member> members = new ArrayList<>(memberById.values());
+    members.removeIf(member -> member.info.isLeaving());
+    double meanLoad = members.stream().mapToInt(member -> member.ownedCount).average().orElse(0);
+    do {
+      members.sort(Comparator.comparingInt(member -> member.ownedCount));
+    } while (tryStartBalancingMove(members, meanLoad));
+  }
+
+  /**
+   * Moves one unit from the most to the least loaded member for which that is possible. Behind a
+   * busy member it stops at the mean, since a move beyond it would be undone later.
+   */
+  private boolean tryStartBalancingMove(List<Member> ascendingMembers, double meanLoad) {
+    boolean hasBusyReceiver = false;
+    for (Member receiver : ascendingMembers) {
+      if (hasBusyReceiver && receiver.ownedCount * OWNER_TOLERANCE >= meanLoad) {
+        break;
+      }
+      hasBusyReceiver |= receiver.isBusy();
+      if (receiver.isEligible
+          && !receiver.isBusy()
+          && tryMoveTo(receiver, ascendingMembers, meanLoad)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean tryMoveTo(Member receiver, List<Member> ascendingMembers, double meanLoad) {
+    boolean hasBusyDonor = false;
+    for (int index = ascendingMembers.size() - 1; index >= 0; index--) {
+      Member donor = ascendingMembers.get(index);
+      if (donor.ownedCount <= receiver.ownedCount * OWNER_TOLERANCE
+          || (hasBusyDonor && donor.ownedCount <= meanLoad)) {
+        break;
+      }
+      hasBusyDonor |= donor.isBusy();
+      Unit unit = donor.isBusy() ? null : selectUnit(donor, receiver);
+      if (unit != null) {
+        donor.movableUnits.remove(unit);
+        startMove(unit, donor, receiver);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Prefers a unit that {@code receiver} already follows. */
+  private static @Nullable Unit selectUnit(Member donor, Member receiver) {
+    Unit selected = null;
+    for (Unit unit : donor.movableUnits) {
+      // The donor keeps at least the load of the receiver, so no move causes another.
+      if (2 * unit.getSize() <= donor.ownedCount - receiver.ownedCount
+          && unit.isCandidate(receiver)) {
+        if (unit.assignment.standbyId() == receiver.id) {
+          return unit;
+        }
+        selected = selected == null ? unit : selected;
+      }
+    }
+    return selected;
+  }
+
+  private void assignStandbys() {
+    Map<String, List<Member>> membersByZone = new TreeMap<>();
+    for (Member member : memberById.values()) {
+      if (member.isEligible && member.info.acceptsStandbys()) {
+        member.tieBreaker = random.nextInt();
+        membersByZone.computeIfAbsent(member.info.zone(), zone -> new ArrayList<>()).add(member);
+      }
+    }
+    for (Unit unit : units) {
+      Member standby = memberById.get(unit.assignment.standbyId());
+      if (standby != null) {
+        standby.standbyCount += unit.getSize();
+      }
+    }
+    // In the order in which they got their owners, the units of one owner would share a standby.
+    Collections.shuffle(units, random);
+    membersByZone.values().forEach(members -> members.sort(BY_STANDBY_LOAD));
+    for (Unit unit : units) {
+      Member owner = memberById.get(unit.assignment.ownerId());
+      if (owner != null
+          && !unit.assignment.isMoving()
+          && updateStandby(unit, owner, membersByZone)) {
+        membersByZone.values().forEach(members -> members.sort(BY_STANDBY_LOAD));
+      }
+    }
+  }
+
+  /** A standby is in the owner's zone only if no other zone has a candidate. */
+  private boolean updateStandby(Unit unit, Member owner, Map<String, List<Member>> membersByZone) {
+    Predicate<Member> isRemote = member -> !member.info.zone().equals(owner.info.zone());
+    Member best =
+        membersByZone.values().stream()
+            .flatMap(
+                members ->
+                    members.stream()
+                        .filter(member -> member.id != owner.id && unit.isCandidate(member))
+                        .limit(1))
+            .min(
+                Comparator.<Member, Boolean>comparing(isRemote.negate()::test)
+                    .thenComparing(BY_STANDBY_LOAD))
+            .orElse(null);
+    if (best == null) {
+      return false;
+    }
+    Member standby = memberById.get(unit.assignment.standbyId());
+    if (standby != null) {
+      boolean isBetter =
+          isRemote.test(best) == isRemote.test(standby)
+              ? standby.standbyCount > (best.standbyCount + unit.getSize()) * STANDBY_TOLERANCE
+              : isRemote.test(best);
+      if (!isBetter) {
+        return false;
+      }
+      standby.standbyCount -= unit.getSize();
+    }
+    best.standbyCount += unit.getSize();
+    best.tieBreaker = random.nextInt();
+    unit.setAssignment(unit.assignment.withStandby(best.id));
+    return true;
+  }
+}

@@ -1,0 +1,113 @@
+package io.puffinwal.ownership.internal.group;
+
+import io.puffinwal.client.LogRange;
+import io.puffinwal.ownership.internal.io.MessageFollower;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures how long another member's log has not changed.
+ *
+ * <p>Its clock is this member's own committed heartbeats, so no silence accumulates while this
+ * process is paused or the cluster is unreachable or full. Silence counts only after a quorum has
+ * confirmed it.
+ */
+final class SilenceDetector {
+  private final GroupContext context;
+  private final MessageFollower follower;
+  private final Runnable onConfirmation;
+  private long observedSequence;
+
+  /** Negative for a while after the log was unavailable. */
+  private long silenceNanos;
+
+  private long confirmedSilenceNanos;
+  private long nextQuerySilenceNanos;
+  private boolean isQuerying;
+  private long resetCount;
+
+  /** The result of the last query since the last record. */
+  private @Nullable LogRange range;
+
+  SilenceDetector(GroupContext context, MessageFollower follower, Runnable onConfirmation) {
+    this.context = context;
+    this.follower = follower;
+    this.onConfirmation = onConfirmation;
+    observedSequence = follower.getNextSequence();
+  }
+
+  /** Returns the log's range if it has not changed for at least {@code minSilenceNanos}. */
+  @Nullable LogRange findSilentRange(long minSilenceNanos) {
+    observeRecords();
+    return confirmedSilenceNanos >= minSilenceNanos ? range : null;
+  }
+
+  /**
+   * Counts one heartbeat interval.
+   *
+   * @param isInGracePeriod true if this member's heartbeats have recently stalled, so that the
+   *     other member may still be reconnecting
+   * @param timeoutNanos the other member's failure timeout
+   */
+  void handleTick(boolean isInGracePeriod, long timeoutNanos) {
+    if (isInGracePeriod) {
+      resetSilence(0);
+    } else if (!observeRecords()) {
+      silenceNanos += context.getHeartbeatIntervalNanos();
+      if (silenceNanos >= Math.max(timeoutNanos / 3, nextQuerySilenceNanos)) {
+        // Queries become rarer once no decision is imminent.
+        nextQuerySilenceNanos = silenceNanos + Math.max(0, silenceNanos - 3 * timeoutNanos) / 2;
+        queryRange();
+      }
+    }
+  }
+
+  /** Restarts the measurement after {@code graceNanos}. */
+  void resetSilence(long graceNanos) {
+    silenceNanos = -graceNanos;
+    confirmedSilenceNanos = 0;
+    nextQuerySilenceNanos = 0;
+    range = null;
+    resetCount++;
+  }
+
+  /** Starts a confirmation unless one is running. */
+  void queryRange() {
+    if (isQuerying) {
+      return;
+    }
+    isQuerying = true;
+    observeRecords();
+    long startNanos = context.scope().getNanoTime();
+    long startSilenceNanos = silenceNanos;
+    long startResetCount = resetCount;
+    follower.queryRange(
+        result -> {
+          isQuerying = false;
+          observeRecords();
+          long durationNanos = context.scope().getNanoTime() - startNanos;
+          if (durationNanos > context.self().failureTimeoutNanos()) {
+            // The log was unavailable, so its writer could not append either.
+            resetSilence(Math.min(durationNanos, HeartbeatWriter.MAX_GRACE_NANOS));
+          } else if (range != null && !range.equals(result)) {
+            resetSilence(0);
+          } else if (resetCount == startResetCount) {
+            range = result;
+            confirmedSilenceNanos = startSilenceNanos;
+            onConfirmation.run();
+          }
+        },
+        failure -> {
+          isQuerying = false;
+          resetSilence(context.self().failureTimeoutNanos());
+        });
+  }
+
+  private boolean observeRecords() {
+    if (follower.getNextSequence() == observedSequence) {
+      return false;
+    }
+    observedSequence = follower.getNextSequence();
+    resetSilence(0);
+    return true;
+  }
+}

@@ -1,0 +1,53 @@
+package io.puffinwal.ownership.internal.io;
+
+import io.puffinwal.client.BackpressureException;
+import io.puffinwal.client.LogWriter;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Appends messages in order, and waits out backpressure. The caller limits the number of messages
+ * in flight. Not thread-safe.
+ */
+public final class MessageWriter {
+  /** The future of an accepted append, wrapped so that composition does not wait for it. */
+  private record AcceptedAppend(CompletableFuture<Long> commit) {}
+
+  private final LogWriter writer;
+  private final Executor executor;
+  private CompletableFuture<?> lastAcceptance = CompletableFuture.completedFuture(true);
+
+  /** {@code executor} continues a message after backpressure. */
+  public MessageWriter(LogWriter writer, Executor executor) {
+    this.writer = writer;
+    this.executor = executor;
+  }
+
+  /** Returns a future with the sequence of the first record, completed when all are committed. */
+  public CompletableFuture<Long> appendMessage(Message message) {
+    CompletableFuture<AcceptedAppend> acceptance =
+        lastAcceptance.thenCompose(previous -> appendChunks(message, 0));
+    lastAcceptance = acceptance;
+    int chunkCount = Chunk.countChunks(message.body().length);
+    return acceptance
+        .thenCompose(AcceptedAppend::commit)
+        .thenApply(lastSequence -> lastSequence + 1 - chunkCount);
+  }
+
+  private CompletableFuture<AcceptedAppend> appendChunks(Message message, int startIndex) {
+    for (int index = startIndex; ; index++) {
+      byte[] record = Chunk.encodeRecord(message, index);
+      try {
+        CompletableFuture<Long> commit = writer.appendRecord(record);
+        if (index == Chunk.countChunks(message.body().length) - 1) {
+          return CompletableFuture.completedFuture(new AcceptedAppend(commit));
+        }
+      } catch (BackpressureException e) {
+        int retryIndex = index;
+        return writer
+            .waitForCapacity(record.length)
+            .thenComposeAsync(available -> appendChunks(message, retryIndex), executor);
+      }
+    }
+  }
+}

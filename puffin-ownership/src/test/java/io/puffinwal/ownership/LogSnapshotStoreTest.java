@@ -1,0 +1,103 @@
+package io.puffinwal.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.testkit.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LogSnapshotStoreTest {
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final String SNAPSHOT_LOG = "_snapshots/group/log";
+
+  @AutoClose private final TestCluster cluster = TestCluster.start();
+
+  @AutoClose
+  private final PuffinClient client =
+      PuffinClient.createBuilder(cluster.getEndpoints())
+          .setOperationTimeout(Duration.ofMinutes(1))
+          .build();
+
+  private final SnapshotStore store = SnapshotStore.createDefault(client, "group");
+
+  @Test
+  void keepsOnlyTheLatestSnapshotOfAnySize() {
+    assertThat(store.loadSnapshot("log").join()).isEmpty();
+    long endSequence = 0;
+    for (int sizeBytes : new int[] {0, CHUNK_BYTES, CHUNK_BYTES + 1, 9 << 20, 1}) {
+      Snapshot snapshot = createSnapshot(++endSequence, sizeBytes);
+      store.saveSnapshot("log", snapshot).join();
+      assertStored("log", snapshot);
+    }
+
+    LogRange range = client.openReader(SNAPSHOT_LOG).getRange().join();
+    assertThat(range.endSequenceExclusive() - range.startSequenceInclusive()).isEqualTo(1);
+  }
+
+  @Test
+  void saveOfAPausedOwnerDoesNotReplaceALaterSnapshot() {
+    Snapshot later = createSnapshot(20, 100);
+    store.saveSnapshot("log", later).join();
+
+    store.saveSnapshot("log", createSnapshot(10, 100)).join();
+
+    assertStored("log", later);
+  }
+
+  @Test
+  void interruptedSavesLeaveThePreviousSnapshot() {
+    Snapshot complete = createSnapshot(10, 2 * CHUNK_BYTES);
+    store.saveSnapshot("log", complete).join();
+    store.saveSnapshot("other", createSnapshot(30, 3 * CHUNK_BYTES)).join();
+    LogWriter writer = client.openWriter(SNAPSHOT_LOG).join();
+    for (long sequence : List.of(0L, 1L, 0L)) {
+      var reader = client.openReader("_snapshots/group/other");
+      writer.appendRecord(reader.readRecords(sequence, 3, 1).join().getFirst().payload()).join();
+    }
+
+    assertStored("log", complete);
+    Snapshot next = createSnapshot(20, 1);
+    store.saveSnapshot("log", next).join();
+    assertStored("log", next);
+  }
+
+  @Test
+  void refusesASnapshotThatLacksItsFirstRecord() {
+    store.saveSnapshot("log", createSnapshot(10, 2 * CHUNK_BYTES)).join();
+    client.openWriter(SNAPSHOT_LOG).join().truncateLog(1).join();
+
+    assertThatThrownBy(store.loadSnapshot("log")::join)
+        .hasMessageContaining("truncated inside a snapshot");
+  }
+
+  @Test
+  void separatesLogsWithTheLongestNames() {
+    String prefix = "x".repeat(254);
+    Snapshot first = createSnapshot(1, 10);
+    store.saveSnapshot(prefix + "1", first).join();
+    store.saveSnapshot(prefix + "2", createSnapshot(2, 10)).join();
+
+    assertStored(prefix + "1", first);
+  }
+
+  private void assertStored(String logName, Snapshot expected) {
+    Snapshot loaded = store.loadSnapshot(logName).join().orElseThrow();
+    assertThat(loaded.endSequence()).isEqualTo(expected.endSequence());
+    assertThat(loaded.state()).isEqualTo(expected.state());
+  }
+
+  private static Snapshot createSnapshot(long endSequence, int sizeBytes) {
+    byte[] state = new byte[sizeBytes];
+    new Random(endSequence).nextBytes(state);
+    return new Snapshot(endSequence, state);
+  }
+}

@@ -1,0 +1,140 @@
+package io.puffinwal.ownership.internal.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Plans for members that report every step of a move at once. */
+class PlannerTest {
+  private final AssignmentTable table = new AssignmentTable();
+  private final Planner planner = new Planner(table, Duration.ZERO, Duration.ZERO, new Random(1));
+  private long nowNanos;
+
+  @Test
+  void joinAndFailureAmongAThousandMembersMoveOnlyTheirShare() {
+    Catalog catalog = createCatalog(1_000_000);
+    IntStream.range(0, 1000).forEach(index -> admitMember(index, catalog));
+    finishMoves();
+    int[] initialOwners = listOwners(catalog);
+    assertThat(table.createCheckpoint(table.getStatus()).encodeMessage().body())
+        .hasSizeLessThan(256 << 10);
+    assertThat(summarizeLoads(catalog).getMax()).isLessThan(1050);
+
+    admitMember(1000, catalog);
+    finishMoves();
+
+    int[] owners = listOwners(catalog);
+    int newId = planner.findMemberId("member1000");
+    assertThat(IntStream.range(0, owners.length).filter(i -> owners[i] != initialOwners[i]))
+        .hasSizeBetween(850, 1050)
+        .filteredOn(index -> owners[index] != newId)
+        .hasSizeLessThan(50);
+
+    planner.evictMember("member1000", nowNanos);
+    finishMoves();
+
+    int[] finalOwners = listOwners(catalog);
+    assertThat(IntStream.range(0, owners.length).filter(i -> owners[i] != finalOwners[i]))
+        .hasSizeBetween(850, 2000);
+  }
+
+  @Test
+  void lostZoneLeavesEveryItemWithAnOwnerAndTheSurvivorsBalanced() {
+    Catalog catalog = createCatalog(40_000);
+    IntStream.range(0, 99).forEach(index -> admitMember(index, catalog));
+    finishMoves();
+    Map<Long, Assignment> before = Map.copyOf(table.getAssignments());
+
+    IntStream.range(0, 33).forEach(index -> planner.evictMember("member" + 3 * index, nowNanos));
+    planner.updatePlan(nowNanos);
+
+    before.forEach(
+        (key, old) ->
+            assertThat(table.getUnitAssignment(key).ownerId())
+                .isEqualTo(
+                    table.findMember(old.ownerId()) == null ? old.standbyId() : old.ownerId()));
+    // The mean is 606.
+    assertThat(summarizeLoads(catalog).getMax()).isLessThan(700);
+    finishMoves();
+    assertThat(summarizeLoads(catalog).getMax()).isLessThan(630);
+    assertThat(table.getAssignments().values())
+        .allMatch(
+            assignment -> !getZone(assignment.ownerId()).equals(getZone(assignment.standbyId())));
+  }
+
+  @Test
+  void singleItemsReturnToTheirSlotsWhenAllMembersListThem() {
+    Catalog oldCatalog = createCatalog(20_000);
+    Catalog newCatalog = createCatalog(22_000);
+    IntStream.range(0, 3).forEach(index -> admitMember(index, oldCatalog));
+    finishMoves();
+    IntStream.range(3, 6).forEach(index -> admitMember(index, newCatalog));
+    finishMoves();
+    assertThat(table.getAssignments().headMap(0L)).hasSizeBetween(1000, 2000);
+
+    IntStream.range(0, 3).forEach(index -> planner.evictMember("member" + index, nowNanos));
+    finishMoves();
+
+    assertThat(table.getAssignments().headMap(0L)).isEmpty();
+    assertThat(summarizeLoads(newCatalog).getCount()).isEqualTo(3);
+  }
+
+  private static Catalog createCatalog(int itemCount) {
+    return new ItemList(IntStream.range(0, itemCount).mapToObj(index -> "log" + index).toList())
+        .getCatalog();
+  }
+
+  private void admitMember(int index, Catalog catalog) {
+    planner.addCatalog(catalog);
+    planner.admitMember(
+        new MemberInfo(
+            "member" + index, index, "zone" + index % 3, "", 1, catalog.getDigest(), true, false),
+        nowNanos);
+  }
+
+  private String getZone(int memberId) {
+    return table.findMember(memberId).zone();
+  }
+
+  private void finishMoves() {
+    do {
+      nowNanos += 1_000_000;
+      planner.updatePlan(nowNanos);
+      table
+          .getAssignments()
+          .forEach(
+              (key, assignment) -> {
+                if (assignment.isMoving()) {
+                  sendReport(assignment.successorId(), Report.Kind.READY, key, assignment);
+                  sendReport(assignment.ownerId(), Report.Kind.RELEASED, key, assignment);
+                }
+              });
+    } while (planner.isPlanDue(nowNanos));
+  }
+
+  private void sendReport(int memberId, Report.Kind kind, long key, Assignment assignment) {
+    planner.handleReport(memberId, new Report(kind, key, assignment.token(), 0), nowNanos);
+  }
+
+  private int[] listOwners(Catalog catalog) {
+    return IntStream.range(0, catalog.findEndIndex(ItemKeys.SLOT_COUNT - 1))
+        .map(index -> table.getItemAssignment(catalog.getKey(index)).ownerId())
+        .toArray();
+  }
+
+  private IntSummaryStatistics summarizeLoads(Catalog catalog) {
+    Map<Integer, Integer> countByOwner = new HashMap<>();
+    for (int ownerId : listOwners(catalog)) {
+      countByOwner.merge(ownerId, 1, Integer::sum);
+    }
+    assertThat(List.copyOf(countByOwner.keySet())).doesNotContain(Assignment.NO_MEMBER);
+    return countByOwner.values().stream().mapToInt(count -> count).summaryStatistics();
+  }
+}

@@ -1,0 +1,204 @@
+package io.puffinwal.simulation.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.ownership.CheckedState.StateMethod;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.NetworkProfile;
+import io.puffinwal.simulation.runtime.RandomSource;
+import io.puffinwal.simulation.runtime.SimulatedNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random overlapping faults under load, after which the group must become stable. The properties
+ * {@code firstSeed} and {@code seedCount} select other seeds, and {@code trace} prints the events.
+ */
+@Tag("slow")
+class RandomGroupTest {
+  private static final int FAULT_COUNT = 12;
+  private static final double MAX_FAULT_MILLIS = 15_000;
+
+  private enum Fault {
+    JOIN,
+    LEAVE,
+    KILL,
+    RESTART,
+    CRASH_LOOP,
+    PAUSE,
+    DISCONNECT,
+    ONE_WAY_PARTITION,
+    ZONE_LOSS,
+    NODE_RESTART,
+    CLUSTER_PAUSE,
+    FULL_DISKS,
+    UNRELIABLE_NETWORK,
+    THROWING_CALLBACK,
+    BLOCKED_CALLBACKS,
+    FOREIGN_OPEN
+  }
+
+  private GroupSimulation simulation;
+  private RandomSource random;
+  private int logCount;
+  private boolean hasDifferentLists;
+  private int memberCount;
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("firstSeed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 20));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void groupAnswersCorrectlyAndRecovers(long seed) {
+    runSeed(seed);
+  }
+
+  @Test
+  void seedDeterminesTheRun() {
+    assertThat(new RandomGroupTest().runSeed(0)).isEqualTo(new RandomGroupTest().runSeed(0));
+  }
+
+  private long runSeed(long seed) {
+    random = new RandomSource(~seed);
+    simulation = new GroupSimulation(seed, random.pickInt(1, 1, 2), random.pickInt(1, 4));
+    logCount = random.pickInt(1, 3, 12, 40);
+    hasDifferentLists = random.drawChance(0.3);
+    simulation.snapshotPaddingBytes = logCount <= 3 ? random.pickInt(0, 600_000) : 10;
+    simulation.workload.payloadBytes = simulation.snapshotPaddingBytes > 10 ? 10_000 : 100;
+    boolean hasStandbys = random.drawChance(0.7);
+    simulation.configuration =
+        builder ->
+            builder
+                .setStandbysEnabled(hasStandbys)
+                .setFailureTimeout(Duration.ofMillis(random.pickInt(300, 1000, 1000, 2000)))
+                .setRebalanceDelay(Duration.ofMillis(random.pickInt(0, 1000)));
+    for (int count = random.nextInt(1, 6); count > 0; count--) {
+      startMember();
+    }
+    simulation.workload.start(Duration.ofMillis(15));
+    for (int count = 0; count < FAULT_COUNT; count++) {
+      simulation.scheduler.runFor(Duration.ofNanos(random.drawNanos(20, 6000)));
+      injectFault(random.pickElement(List.of(Fault.values())));
+    }
+    simulation.runMillis((long) MAX_FAULT_MILLIS);
+    simulation.cluster.getNetwork().heal();
+    simulation.workload.start(Duration.ofMillis(200));
+    // An application exits if its join fails, which takes the operation timeout.
+    simulation.runMillis(10_000);
+    simulation.listMembers().stream()
+        .filter(member -> member.join.isCompletedExceptionally())
+        .forEach(SimulatedMember::kill);
+    startMember();
+    simulation.checkQuiescence();
+    return simulation.scheduler.getDigest();
+  }
+
+  private SimulatedMember startMember() {
+    int startIndex = hasDifferentLists ? random.nextInt(logCount) / 2 : 0;
+    int endIndex = hasDifferentLists ? random.nextInt(logCount / 2, logCount + 1) : logCount;
+    return simulation.startMember(
+        "member" + memberCount++,
+        random.nextInt(3),
+        GroupSimulation.createLogNames(startIndex, endIndex));
+  }
+
+  private void injectFault(Fault fault) {
+    List<SimulatedMember> members = simulation.listMembers();
+    // The oldest member is the likeliest coordinator.
+    SimulatedMember member =
+        members.isEmpty()
+            ? startMember()
+            : members.get(random.nextInt(1 + random.nextInt(members.size())));
+    List<SimulatedNode> nodes = simulation.cluster.listNodes();
+    SimulatedNode node = random.pickElement(nodes);
+    SimulatedNetwork network = simulation.cluster.getNetwork();
+    simulation.scheduler.writeTrace("FAULT", fault, member, node);
+    switch (fault) {
+      case JOIN -> startMember();
+      case LEAVE -> member.leave();
+      case KILL -> member.kill();
+      case RESTART -> {
+        member.kill();
+        simulation.restartMember(member);
+      }
+      case CRASH_LOOP -> {
+        for (int count = 0; count < 4; count++) {
+          member.kill();
+          member = simulation.restartMember(member);
+          simulation.scheduler.runFor(Duration.ofNanos(random.drawNanos(5, 3000)));
+        }
+      }
+      case PAUSE -> {
+        member.process.pause();
+        scheduleUndo(member.process::resume);
+      }
+      case DISCONNECT -> scheduleUndo(member.disconnect());
+      case ONE_WAY_PARTITION -> {
+        Host host = member.process.getHost();
+        scheduleUndo(
+            network.addPartition(
+                (source, destination) ->
+                    source.equals(node.getHost()) && destination.equals(host)));
+      }
+      case ZONE_LOSS -> {
+        int zoneIndex = member.getZoneIndex();
+        scheduleUndo(
+            network.addPartition(
+                (source, destination) ->
+                    (source.zoneIndex() == zoneIndex) != (destination.zoneIndex() == zoneIndex)));
+      }
+      case NODE_RESTART -> {
+        if (node.isUp()) {
+          node.losePower();
+          scheduleUndo(node::start);
+        }
+      }
+      case CLUSTER_PAUSE ->
+          scheduleUndo(
+              network.addPartition(
+                  (source, destination) -> source.isStorageNode() != destination.isStorageNode()));
+      case FULL_DISKS -> {
+        nodes.forEach(full -> full.getDisk().setVolumeBytes(0));
+        scheduleUndo(simulation::expandNodes);
+      }
+      case UNRELIABLE_NETWORK -> {
+        network.setProfile(
+            new NetworkProfile(1_000_000, 2_000_000, 1 << 20, 0.01, 0, 0, 0, 0.002, 2_000_000_000));
+        scheduleUndo(() -> network.setProfile(NetworkProfile.RELIABLE));
+      }
+      case THROWING_CALLBACK -> {
+        StateMethod failing = random.pickElement(List.of(StateMethod.values()));
+        SimulatedMember victim = member;
+        victim.isFailing = (callback, _) -> callback == failing;
+        scheduleUndo(() -> victim.isFailing = (_, _) -> false);
+      }
+      case BLOCKED_CALLBACKS -> {
+        member.blockCallbacks(random.pickInt(1, 5, Integer.MAX_VALUE));
+        scheduleUndo(member::unblockCallbacks);
+      }
+      case FOREIGN_OPEN -> {
+        String logName =
+            random.pickElement(
+                List.of(
+                    "ledger/0",
+                    "_snapshots/ledger/ledger/0",
+                    "_groups/ledger/assignments",
+                    "_groups/ledger/members/" + member.name));
+        var _ = simulation.client.openWriter(logName).thenAccept(LogWriter::close);
+      }
+    }
+  }
+
+  private void scheduleUndo(Runnable undo) {
+    simulation.scheduler.schedule(random.drawNanos(200, MAX_FAULT_MILLIS), undo);
+  }
+}
