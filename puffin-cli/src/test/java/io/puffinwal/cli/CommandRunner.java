@@ -178,6 +178,10 @@ final class CommandRunner {
     environment.put(name, value);
   }
 
+  void removeVariable(String name) {
+    environment.remove(name);
+  }
+
   private ProcessBuilder createBuilder(String commandLine) {
     List<String> arguments = List.of(commandLine.strip().split(" +", -1));
     List<String> command =

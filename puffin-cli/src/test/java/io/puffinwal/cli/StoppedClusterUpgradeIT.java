@@ -36,6 +36,8 @@ class StoppedClusterUpgradeIT extends CommandClusterFixture {
   private static final int TRUNCATION_POINT = 15;
   private static final String CLUSTER_FLAGS = "--partitions 64";
 
+  private static final String ALLOW_VOLATILE_VARIABLE = "PUFFIN_CONFIG_STORAGE_ALLOW_VOLATILE";
+
   enum Signal {
     SIGTERM,
     SIGKILL
@@ -95,7 +97,7 @@ class StoppedClusterUpgradeIT extends CommandClusterFixture {
     }
     long acknowledgedEnd = stopDuringAppends(release, signal);
 
-    runner.selectCurrentRelease();
+    selectCurrentRelease();
     runner.runSuccessfully("node check --full-stop --config cluster/a1.yaml");
     runner.startCluster(CLUSTER_FLAGS);
 
@@ -164,7 +166,7 @@ class StoppedClusterUpgradeIT extends CommandClusterFixture {
 
   /** The refused node must still start with {@code release}. */
   private void verifyRollingUpgradeIsRefused(EarlierRelease release) throws Exception {
-    runner.selectCurrentRelease();
+    selectCurrentRelease();
     assertThat(runner.runCommand("node check --config cluster/a1.yaml").assertExitCode(1).stderr())
         .contains("below feature level 5", "stop all nodes");
 
@@ -172,9 +174,16 @@ class StoppedClusterUpgradeIT extends CommandClusterFixture {
     assertThat(runner.runCommand("node start --config cluster/a1.yaml").assertExitCode(1).stderr())
         .contains("has not migrated the cluster state", "stop all nodes");
 
+    runner.removeVariable(ALLOW_VOLATILE_VARIABLE);
     runner.selectRelease(release);
     runner.startCluster(CLUSTER_FLAGS);
     runner.runSuccessfully("cluster health --wait 2m");
+  }
+
+  /** The test's directory may be on tmpfs, and version 0.1.0 lacks the key that allows that. */
+  private void selectCurrentRelease() {
+    runner.selectCurrentRelease();
+    runner.setVariable(ALLOW_VOLATILE_VARIABLE, "true");
   }
 
   /** Returns the end of the acknowledged records of the log "active". */
