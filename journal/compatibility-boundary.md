@@ -71,4 +71,8 @@ moment of one run, need ZooKeeper's data and fixed ports too, and could not test
   clusters that passed through several releases, which is the only way to get 0.3.1 at level 3 or 4. It also starts one new node beside the running old ones,
   expects the refusal, and then starts that directory with the old release again.
 
+The real build found a difference within an hour. Level 6 appends data to the stored cluster state, so 0.3.1 failed with "Unexpected trailing bytes" before it
+reached its check of the level. That check cannot be restored, because its decoder accepts no extension. Every state of level 6 now has a new format number,
+which 0.3.1 names in its error, and the test also asserts that the refused start modifies no file.
+
 The simulator's old release is now level 5. It still runs the current code, so it cannot find a format that 0.3.1 fails to decode. It does check that no message type of level 6 is sent before the raise.

@@ -6,12 +6,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.puffinwal.cli.local.LocalNode;
 import io.puffinwal.protocol.cluster.Release;
 import java.io.BufferedWriter;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -113,16 +119,29 @@ class RollingUpgradeIT extends CommandClusterFixture {
 
   /** The old release must leave the data directory of a higher level as it is. */
   private void verifyRefusal(EarlierRelease oldRelease) throws Exception {
-    openCluster().getNodes().getFirst().process().kill();
+    LocalNode node = openCluster().getNodes().getFirst();
+    node.process().kill();
+    Map<Path, FileTime> expectedTimes = readModificationTimes(node.dataDirectory());
     runner.selectRelease(oldRelease);
     assertThat(runner.runCommand("node start --config cluster/a1.yaml").assertExitCode(1).stderr())
-        .contains("Data directory", "is at feature level " + Release.CURRENT.maxFeatureLevel());
+        .contains("Unsupported cluster state format");
+    assertThat(readModificationTimes(node.dataDirectory())).isEqualTo(expectedTimes);
     runner.waitForRefusal(
         "log list --timeout 3s",
         "clientVersions=3-5 nodeVersion=" + Release.CURRENT.maxFeatureLevel());
     runner.selectCurrentRelease();
     runner.startCluster("--tls");
     runner.runSuccessfully("cluster health --wait 2m");
+  }
+
+  private static Map<Path, FileTime> readModificationTimes(Path dataDirectory) throws IOException {
+    Map<Path, FileTime> timeByPath = new HashMap<>();
+    try (Stream<Path> paths = Files.walk(dataDirectory)) {
+      for (Path path : paths.toList()) {
+        timeByPath.put(path, Files.getLastModifiedTime(path));
+      }
+    }
+    return timeByPath;
   }
 
   private Process startRecorder(String duration) throws Exception {

@@ -20,7 +20,8 @@ public final class ClusterStateCodec {
   private static final int FORMAT_VERSION_WITH_FORMER_ADDRESSES = 4;
 
   /**
-   * Written only for a history number above 0 or a restored cluster, which need feature level 6.
+   * Written from feature level 6 on, even for history number 0. Further data follows a stored state
+   * at that level, and an earlier release then reports the format instead of trailing bytes.
    */
   private static final int FORMAT_VERSION_WITH_HISTORY_NUMBER = 5;
 
@@ -56,7 +57,9 @@ public final class ClusterStateCodec {
   }
 
   private static int selectFormatVersion(ClusterState state) {
-    if (state.historyNumber() > 0 || state.isRestored()) {
+    if (state.historyNumber() > 0
+        || state.isRestored()
+        || state.featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL) {
       return FORMAT_VERSION_WITH_HISTORY_NUMBER;
     }
     return state.formerAddresses().isEmpty()

@@ -15,13 +15,14 @@ class FormerAddressesTest {
       new NodeInfo("a1", "a", "current:1", 1, NodeInfo.Mode.ACTIVE, NodeInfo.Condition.HEALTHY);
   private static final ClusterState STATE =
       new ClusterState(
-          new UUID(1, 2),
-          1,
-          1,
-          "",
-          List.of("a"),
-          new TreeMap<>(Map.of("a1", NODE)),
-          List.of(Membership.createInitial(List.of("a1"))));
+              new UUID(1, 2),
+              1,
+              1,
+              "",
+              List.of("a"),
+              new TreeMap<>(Map.of("a1", NODE)),
+              List.of(Membership.createInitial(List.of("a1"))))
+          .withFeatureLevel(Release.MIN_FEATURE_LEVEL);
 
   /** Nodes and clients of release 0.3.1 include the addresses in the checksum of each delta. */
   @Test
@@ -43,6 +44,12 @@ class FormerAddressesTest {
   @Test
   void writesFormat3WithoutAddresses() {
     assertThat(encodeState(STATE)).startsWith(3);
+  }
+
+  @Test
+  void writesANewFormatFromLevel6On() {
+    assertThat(encodeState(STATE.withFeatureLevel(Release.RELEASE_040_FEATURE_LEVEL)))
+        .startsWith(5);
   }
 
   private static byte[] encodeState(ClusterState state) {
