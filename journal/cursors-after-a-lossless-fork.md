@@ -78,3 +78,13 @@ Two histories without any fork are compared only by their current entries and po
 
 `JoinOriginsTest` covers the comparison, and `RivalForkTest` the scripted forks. `RandomForkTest` runs a cluster twice from one snapshot, mixes the disks at random, names the histories in a random order,
 and requires that every readable record below a cursor was delivered.
+
+| Check | Result |
+|---|---|
+| 2,700 seeds with the two faults forced, and 1,000 without | No failure. 248 of the first 1,200 merged a fork with joins on both sides |
+| `RandomForkTest` with `-DseedCount=200` | No skipped record |
+| Without the new history number at a fork | `consumerSkipsNoRecordWhenAForkLooksLossless` fails |
+| Without the choice of members | `resolvedConflictContinuesOnTheMembersOfTheNamedHistory` fails |
+| Real processes, 3 x 2 nodes, 32 partitions and 30 logs: disjoint nodes restart in two histories | The rebuild needs no option, no node keeps a copy, and the consumer receives only the 30 new records |
+| The same on a level 5 cluster that 0.3.1 created | All partitions stop. After `trust-disks` with all nodes, the consumer receives all 60 records |
+| Real processes, 3 x 1 nodes: all disks are rolled back, and one returns with a greater cursor | All partitions stop. After `trust-disks a1 b1`, the consumer receives all 120 records of that history |

@@ -28,7 +28,7 @@ next successful start, so the remedy is to finish the rebuild with this release.
 | Seed | Cause | Repair | Why the simulator is as strict |
 |---|---|---|---|
 | 740018230 | b1 was registered, b0 was destroyed, and a restore undid the registration. The operator adds a node to a zone without one, but only a drain started that check | A destroyed node starts it too | It adds a node only if every node of the zone is destroyed or unregistered. A node that exits for another reason still fails the run |
-| 913003456 | The rebuild refused 137 times and advised restarting a node of 0.3.0, which the operator never did | It follows that advice | It restarts only the node that the message names, and the restart is a further crash |
+| 913003456 | The rebuild refused 137 times and advised restarting a node of 0.3.0, which the operator never did | It follows that advice | It restarts only the node that the message names, and the restart is a further crash. The step was later deleted with the support for 0.3.0 |
 
 The simulated `cluster init` now also formats a disk that holds only a promise, as the manual prescribes. The oracle keeps its histories, so it would report a record that this loses.
 
