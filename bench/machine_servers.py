@@ -163,6 +163,10 @@ class MachineServers(faults.Processes):
             process.wait()
             self.start_server(name, [word for word in process.args if word != "--bootstrap"])
 
+    def get_node_pid(self) -> int | None:
+        process = self.processes.get(self.node.id)
+        return process.pid if process else None
+
     def sum_node_ticks(self) -> int:
         """Returns the CPU ticks of the node's current and earlier processes."""
         if self.node.id not in self.processes:
