@@ -69,7 +69,8 @@ class ImportIT {
         source.runCommand("log append ledger/1", "a\n").assertExitCode(0);
         consumer.commitPages(consumer.pollPages(Duration.ofMinutes(1)).join()).join();
       }
-      source.runCommand("log append ledger/1", "b\nc\nd\n").assertExitCode(0);
+      source.runCommand("log append ledger/1 --batch-size 2", "b\nc\n").assertExitCode(0);
+      source.runCommand("log append ledger/1", "d\n").assertExitCode(0);
       source.runSuccessfully("log truncate ledger/1 --below 3 --yes");
     } finally {
       source.stopCluster();
@@ -94,6 +95,7 @@ class ImportIT {
       try (LogConsumer consumer = client.openConsumer("warehouse", "ledger/").join()) {
         LogPage page = consumer.pollPages(Duration.ofMinutes(1)).join().getFirst();
         assertThat(page.records().getFirst().payload()).containsExactly('b');
+        assertThat(page.records().getFirst().batchSize()).isEqualTo(2);
       }
     } finally {
       target.stopCluster();

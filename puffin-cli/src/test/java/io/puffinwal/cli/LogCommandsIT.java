@@ -47,6 +47,28 @@ class LogCommandsIT {
   }
 
   @Test
+  void appendsReadsAndTruncatesWholeBatches() throws Exception {
+    Result result = runner.runCommand("log append batches --batch-size 2", "a\nb\nc\nd\ne\n");
+
+    assertThat(result.assertExitCode(1).stdout()).isEqualTo("0\n1\n2\n3\n");
+    assertThat(result.stderr()).contains("input line 5", "ends inside a batch");
+    assertThat(readLines("batches")).isEqualTo("a\nb\nc\nd\n");
+    assertThat(readLines("batches --to 1")).isEqualTo("a\nb\n");
+    assertThat(readLines("batches --from 3 -o json")).contains("\"batchIndex\":1,\"batchSize\":2");
+    assertThat(runner.runCommand("log truncate batches --below 3 --yes").assertExitCode(1).stderr())
+        .contains("start, 2, or its end, 4");
+    runner.runCommand("log append batches --batch-size 1001", "").assertExitCode(2);
+    assertThat(
+            runner
+                .runSuccessfully("log describe batches -o json")
+                .parseJson()
+                .get("epoch")
+                .asLong())
+        .as("no refused command fenced")
+        .isEqualTo(1);
+  }
+
+  @Test
   void appendsMoreLinesThanTheClientQueueHolds() throws Exception {
     String lines = IntStream.range(0, 30_000).mapToObj(index -> index + "\n").collect(joining());
 

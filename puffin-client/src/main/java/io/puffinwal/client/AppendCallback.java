@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface AppendCallback {
   /**
-   * Handles the outcome of the append at {@code sequence}.
+   * Handles the outcome of the append at {@code sequence}, which for a batch is that of its first
+   * record.
    *
    * @param failure null if the record is committed, otherwise an {@link AppendRejectedException} or
    *     an {@link OutcomeUnknownException}

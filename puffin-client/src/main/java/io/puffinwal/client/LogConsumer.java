@@ -47,8 +47,9 @@ public interface LogConsumer extends AutoCloseable {
    * records of that log. A cursor never moves back. Calls may overlap, and share their writes, for
    * which they wait up to 1 s.
    *
-   * @param pages pages that any instance has returned, or prefixes of them. One beyond its log's
-   *     end fails the future with {@link IllegalArgumentException}
+   * @param pages pages that any instance has returned, or prefixes of them. Of a prefix that ends
+   *     inside a batch, only the preceding batches count. One beyond its log's end fails the future
+   *     with {@link IllegalArgumentException}
    * @return a future that completes when the cursors are on disk in a majority of zones. After a
    *     failure, each may or may not move; after an {@link UnavailableException}, the consumer
    *     keeps trying

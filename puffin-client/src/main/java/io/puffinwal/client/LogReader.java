@@ -17,6 +17,10 @@ import java.util.concurrent.Flow;
  * <p>A stream delivers non-empty lists of consecutive records, one list per unit of demand, and
  * prefetches a bounded amount. Each subscription reads independently; cancel it to stop early.
  *
+ * <p>Every page ends with the last record of a {@linkplain LogWriter#appendBatch(List) batch}, even
+ * if that is beyond the requested end. A read starts inside a batch only if the caller passes such
+ * a sequence.
+ *
  * <p>If {@code onSubscribe} or {@code onNext} throws, the stream ends and {@code onError} receives
  * that exception.
  */
@@ -83,7 +87,8 @@ public interface LogReader {
    * before the limits; continue after its last record.
    *
    * @param endSequenceExclusive may exceed the log's end, for example {@code Long.MAX_VALUE}
-   * @param maxBytes a positive limit on the page's size, which only its first record may exceed
+   * @param maxBytes a positive limit on the page's size, which only its first record or batch may
+   *     exceed
    * @return the records; empty only if the range is empty or starts at or after the log's end
    */
   CompletableFuture<List<LogRecord>> readRecords(

@@ -15,12 +15,27 @@ import org.jspecify.annotations.Nullable;
  * @param historyNumber rises within a log at the first open after an operator has given up a disk,
  *     so it distinguishes a lost record from the one that has replaced it. {@link #equals} ignores
  *     it
+ * @param batchIndex its index in the atomic batch that appended it, or 0. {@link #equals} ignores
+ *     it
+ * @param batchSize the number of records in that batch, or 1. {@link #equals} ignores it
  */
 @SuppressWarnings("ArrayRecordComponent") // Avoids a copy; equals compares content.
 public record LogRecord(
-    long sequence, long epoch, byte[] payload, long timestampMillis, long historyNumber) {
+    long sequence,
+    long epoch,
+    byte[] payload,
+    long timestampMillis,
+    long historyNumber,
+    int batchIndex,
+    int batchSize) {
   /** The history number of a record that was not read from a log. */
   public static final long UNKNOWN_HISTORY = -1;
+
+  /** Creates a record that was appended alone. */
+  public LogRecord(
+      long sequence, long epoch, byte[] payload, long timestampMillis, long historyNumber) {
+    this(sequence, epoch, payload, timestampMillis, historyNumber, 0, 1);
+  }
 
   /** Creates a record without a history number. */
   public LogRecord(long sequence, long epoch, byte[] payload, long timestampMillis) {
@@ -30,6 +45,11 @@ public record LogRecord(
   /** Creates a record without a timestamp. */
   public LogRecord(long sequence, long epoch, byte[] payload) {
     this(sequence, epoch, payload, 0);
+  }
+
+  /** Returns true for the last record of a batch, and for a record that was appended alone. */
+  public boolean endsBatch() {
+    return batchIndex + 1 >= batchSize;
   }
 
   @Override

@@ -8,7 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 
 /**
- * The owner of one log at one epoch. Thread-safe; only {@link #appendRecordBlocking} blocks.
+ * The owner of one log at one epoch. Thread-safe; only {@link #appendRecordBlocking} and {@link
+ * #appendBatchBlocking} block.
  *
  * <p>Accepted appends get consecutive sequences, from {@link #getSettledEndSequence} on, and
  * complete in that order with one of three outcomes:
@@ -26,6 +27,12 @@ import java.util.concurrent.Flow;
 public interface LogWriter extends AutoCloseable {
   /** The maximum payload size of one record: 2 MiB. */
   int MAX_PAYLOAD_BYTES = Limits.MAX_RECORD_BYTES;
+
+  /** The maximum number of records in one batch: 1,000. */
+  int MAX_BATCH_RECORD_COUNT = Limits.MAX_BATCH_RECORD_COUNT;
+
+  /** The maximum sum of the payload sizes of one batch: 2 MiB. */
+  int MAX_BATCH_BYTES = Limits.MAX_BATCH_BYTES;
 
   /** Returns the log's name. */
   String getName();
@@ -127,6 +134,51 @@ public interface LogWriter extends AutoCloseable {
   }
 
   /**
+   * Appends copies of {@code payloads} as one atomic batch: the log holds either all of them, at
+   * consecutive sequences and with one timestamp, or none. A batch is one append, with one outcome,
+   * and counts once towards the limits on pending and in-flight appends.
+   *
+   * @return a future with the sequence of the first record, which completes like that of {@link
+   *     #appendRecord(byte[])}
+   * @throws BackpressureException if no record was accepted, and the batch may be offered again
+   *     after {@link #waitForBatchCapacity}
+   * @throws IllegalArgumentException if the batch is empty, or exceeds {@link
+   *     #MAX_BATCH_RECORD_COUNT} or {@link #MAX_BATCH_BYTES}
+   * @throws RequestRefusedException if the cluster's feature level is below 6. The writer remains
+   *     usable, and accepts batches once it has learned of the raise
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default CompletableFuture<Long> appendBatch(List<byte[]> payloads) {
+    throw createUnsupportedException("appendBatch");
+  }
+
+  /**
+   * Like {@link #appendBatch(List)}, but reports the outcome to {@code callback}, exactly once
+   * unless this method throws.
+   *
+   * @return the sequence that the first record has if the batch commits, which {@code callback}
+   *     receives too
+   * @throws AppendRejectedException if the writer is fenced or closed
+   */
+  default long appendBatch(List<byte[]> payloads, AppendCallback callback) {
+    throw createUnsupportedException("appendBatch");
+  }
+
+  /**
+   * Like {@link #appendBatch(List)}, but waits and fails like {@link #appendRecordBlocking}.
+   *
+   * @return the sequence of the first record
+   */
+  default long appendBatchBlocking(List<byte[]> payloads, Duration timeout) {
+    throw createUnsupportedException("appendBatchBlocking");
+  }
+
+  /** Like {@link #appendBatch(List)}, with the timestamp of {@link #importRecord}. */
+  default CompletableFuture<Long> importBatch(List<byte[]> payloads, long timestampMillis) {
+    throw createUnsupportedException("importBatch");
+  }
+
+  /**
    * Checks with a majority of zones that no later epoch has claimed the log. Linearizable: it never
    * succeeds if a later open returned before this call. State that was read before the call
    * therefore lacks no record of another writer. It is no lease, and does not wait for pending
@@ -146,6 +198,15 @@ public interface LogWriter extends AutoCloseable {
    * While this writer has pending appends, the capacity is checked again only when one commits.
    */
   CompletableFuture<Void> waitForCapacity(int payloadBytes);
+
+  /**
+   * Like {@link #waitForCapacity}, for a batch of {@code payloads}.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default CompletableFuture<Void> waitForBatchCapacity(List<byte[]> payloads) {
+    throw createUnsupportedException("waitForBatchCapacity");
+  }
 
   /**
    * Returns this writer's latency and queue depth. Performs no I/O.
@@ -175,6 +236,10 @@ public interface LogWriter extends AutoCloseable {
    * truncation point changes nothing. It takes one round trip, like an append, and does not wait
    * for pending appends. It never waits for a {@link LogConsumer}: records that one has not
    * committed stay on disk, for consumers only, until it commits them or is dropped.
+   *
+   * <p>In a log that has had a batch, a truncation below the committed end first reads the record
+   * at {@code startSequenceInclusive}. If that is inside a batch, the future fails with {@link
+   * IllegalArgumentException} and nothing changes.
    *
    * @return a future that completes when the truncation is committed. After a {@link
    *     FencedException}, {@link ClosedException} or {@link UnavailableException} it may or may not

@@ -189,7 +189,7 @@ final class AppendPathTest {
         .records()
         .copyRecords(
             append.id().getTimestampBytes(),
-            (index, payload, timestampMillis) -> payloads.add(payload));
+            (index, payload, timestampMillis, batchIndex, batchSize) -> payloads.add(payload));
     return payloads;
   }
 }

@@ -63,6 +63,23 @@ final class BlockingAppendTest {
   }
 
   @Test
+  void batchWaitsAndTimesOutAsAUnit() {
+    List<byte[]> batch = List.of(PAYLOAD, PAYLOAD, PAYLOAD);
+    assertThat(writer.appendBatchBlocking(batch, NO_TIMEOUT)).isZero();
+    cluster.setResponseFilter(response -> null);
+
+    assertThatThrownBy(() -> writer.appendBatchBlocking(batch, SHORT_TIMEOUT))
+        .isInstanceOfSatisfying(
+            AppendPendingException.class,
+            pending -> assertThat(pending.getSequence()).isEqualTo(3));
+    assertThatThrownBy(() -> writer.appendBatchBlocking(batch, SHORT_TIMEOUT))
+        .isInstanceOf(AppendNotAcceptedException.class);
+    cluster.setResponseFilter(response -> response);
+
+    assertThat(writer.appendBatchBlocking(batch, NO_TIMEOUT)).isEqualTo(6);
+  }
+
+  @Test
   void acceptsBlockedCallersInFifoOrder() {
     cluster.setResponseFilter(response -> null);
     List<BlockedCaller> callers =

@@ -72,6 +72,24 @@ final class QueuedClientTest {
   }
 
   @Test
+  void reportsEachBatchOnceOnTheExecutor() {
+    try (PuffinClient client = createClient(pool)) {
+      LogWriter writer = client.openWriter("log").join();
+      List<byte[]> batch = List.of(PAYLOAD, PAYLOAD);
+      List<String> outcomes = new ArrayList<>();
+
+      writer.appendBatch(
+          batch,
+          (sequence, failure) -> outcomes.add(Thread.currentThread().getName() + " " + sequence));
+
+      assertThat(writer.appendBatch(batch).join()).isEqualTo(2);
+      assertThat(writer.importBatch(batch, 1).join()).isEqualTo(4);
+      assertThat(writer.appendBatchBlocking(batch, Duration.ofMinutes(1))).isEqualTo(6);
+      assertThat(outcomes).containsExactly("callback 0");
+    }
+  }
+
+  @Test
   void blockedCallbackDelaysNoOtherLog() {
     try (PuffinClient client = createClient(pool)) {
       CompletableFuture<String> threadName = new CompletableFuture<>();

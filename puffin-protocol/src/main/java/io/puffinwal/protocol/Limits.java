@@ -5,6 +5,12 @@ public final class Limits {
   /** Maximum payload of one record. */
   public static final int MAX_RECORD_BYTES = 2 << 20;
 
+  /** Maximum number of records in one atomic batch. */
+  public static final int MAX_BATCH_RECORD_COUNT = 1000;
+
+  /** Maximum sum of the payloads of one atomic batch, which must fit in an uncommitted tail. */
+  public static final int MAX_BATCH_BYTES = 2 << 20;
+
   /** Maximum length of a log name in UTF-8. */
   public static final int MAX_NAME_BYTES = 255;
 

@@ -15,7 +15,8 @@ import java.util.zip.CRC32C;
  * record = payloadLength:u32  checksum:u32  payload
  * </pre>
  *
- * <p>In a segment with timestamps, the payload ends with {@code timestampMillis:u64} (R28).
+ * <p>In a segment with timestamps, the payload ends with a {@link RecordTrailer}. This class is any
+ * range of records, and is independent of the atomic batches that the trailers state.
  *
  * <p>The checksum is the payload's CRC32C combined with the quorum log id and the record's index,
  * so a misdirected record fails verification. A batch does not own {@code data} and never moves its
@@ -29,12 +30,17 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
   /** The greatest {@code firstIndex} that a decoder accepts. */
   public static final long MAX_INDEX = Long.MAX_VALUE / 2;
 
-  /** The greatest {@code payloadLength}, which includes a timestamp. */
-  public static final int MAX_STORED_PAYLOAD_BYTES = Limits.MAX_RECORD_BYTES + Long.BYTES;
+  /** The greatest {@code payloadLength}, which includes a trailer. */
+  public static final int MAX_STORED_PAYLOAD_BYTES =
+      Limits.MAX_RECORD_BYTES + RecordTrailer.MAX_BYTES;
 
-  /** Receives a copy of a record's payload, and its timestamp or 0. */
+  /**
+   * Receives a copy of a record's payload, its timestamp or 0, and its position in its atomic
+   * batch. A single record has index 0 in a batch of size 1.
+   */
   public interface RecordConsumer {
-    void acceptRecord(long index, byte[] payload, long timestampMillis);
+    void acceptRecord(
+        long index, byte[] payload, long timestampMillis, int batchIndex, int batchSize);
   }
 
   public static RecordBatch createEmpty(long firstIndex) {
@@ -188,7 +194,8 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
   /** Returns a copy of each stored payload. */
   public List<byte[]> copyPayloads() {
     List<byte[]> payloads = new ArrayList<>(count);
-    copyRecords(0, (index, payload, timestampMillis) -> payloads.add(payload));
+    copyRecords(
+        0, (index, payload, timestampMillis, batchIndex, batchSize) -> payloads.add(payload));
     return payloads;
   }
 
@@ -197,17 +204,33 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
     ByteBuffer view = data.nioBuffer();
     for (int index = 0, offset = view.position(); index < count; index++) {
       int length = view.getInt(offset);
-      byte[] payload = new byte[Math.max(0, length - timestampBytes)];
-      view.get(offset + RECORD_HEADER_BYTES, payload);
-      offset += RECORD_HEADER_BYTES + length;
+      int payloadOffset = offset + RECORD_HEADER_BYTES;
+      offset = payloadOffset + length;
+      long lastWord = timestampBytes == 0 ? 0 : view.getLong(offset - Long.BYTES);
+      boolean hasBatchFields =
+          RecordTrailer.hasBatchFields(lastWord) && length >= RecordTrailer.MAX_BYTES;
+      int batchFields =
+          hasBatchFields
+              ? view.getInt(offset - RecordTrailer.MAX_BYTES)
+              : RecordTrailer.encodeBatchFields(0, 1);
+      byte[] payload =
+          new byte
+              [Math.max(0, length - (hasBatchFields ? RecordTrailer.MAX_BYTES : timestampBytes))];
+      view.get(payloadOffset, payload);
       consumer.acceptRecord(
-          firstIndex + index, payload, timestampBytes == 0 ? 0 : view.getLong(offset - Long.BYTES));
+          firstIndex + index,
+          payload,
+          RecordTrailer.getTimestampMillis(lastWord),
+          RecordTrailer.getBatchIndex(batchFields),
+          RecordTrailer.getBatchSize(batchFields));
     }
   }
 
   /** Returns the timestamp of the last record, or 0 if there is none. */
   public long getLastTimestampMillis(QuorumLogId id) {
-    return count > 0 && id.hasTimestamps() ? data.getLong(data.writerIndex() - Long.BYTES) : 0;
+    return count > 0 && id.hasTimestamps()
+        ? RecordTrailer.getTimestampMillis(data.getLong(data.writerIndex() - Long.BYTES))
+        : 0;
   }
 
   private int findOffsetAfter(int startOffset, long recordCount) {

@@ -12,7 +12,9 @@ import io.puffinwal.client.RecordIterator;
 import io.puffinwal.protocol.metadatalog.Reservation;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -92,7 +94,9 @@ final class LogRestorer {
             settings.capsTimestamps()
                 ? actual.timestampMillis() <= expected.timestampMillis()
                 : actual.timestampMillis() == expected.timestampMillis();
-        if (!hasSourceTimestamp || !Arrays.equals(actual.payload(), expected.payload())) {
+        if (!hasSourceTimestamp
+            || actual.endsBatch() != expected.endsBatch()
+            || !Arrays.equals(actual.payload(), expected.payload())) {
           return false;
         }
       }
@@ -159,10 +163,20 @@ final class LogRestorer {
 
   private void appendRecords(LogWriter writer, long startSequence) throws IOException {
     try (RestoreSource.RecordReader records = source.openRecords(log, startSequence)) {
+      List<byte[]> batch = new ArrayList<>();
       for (long sequence = startSequence; sequence < log.endSequence(); sequence++) {
         SourceRecord record = records.readRecord();
-        while (!tryAppendRecord(writer, record)) {
-          waitForCluster(writer, writer.waitForCapacity(record.payload().length));
+        batch.add(record.payload());
+        if (record.endsBatch()) {
+          while (!tryAppendBatch(writer, batch, record.timestampMillis())) {
+            waitForCluster(writer, writer.waitForBatchCapacity(batch));
+          }
+          batch.clear();
+        } else if (sequence + 1 == log.endSequence()
+            || batch.size() == LogWriter.MAX_BATCH_RECORD_COUNT) {
+          throw new RestoreException(
+              "The source of log=%s has a batch without an end, which was not restored: startSequence=%d"
+                  .formatted(log.name(), sequence + 1 - batch.size()));
         }
       }
     }
@@ -170,13 +184,17 @@ final class LogRestorer {
   }
 
   /** Throws the failure of a writer that has stopped. */
-  private boolean tryAppendRecord(LogWriter writer, SourceRecord record) {
-    long maxTimestampMillis =
-        settings.capsTimestamps() ? System.currentTimeMillis() : Long.MAX_VALUE;
+  private boolean tryAppendBatch(LogWriter writer, List<byte[]> batch, long sourceTimestampMillis) {
+    long timestampMillis =
+        Math.min(
+            sourceTimestampMillis,
+            settings.capsTimestamps() ? System.currentTimeMillis() : Long.MAX_VALUE);
     try {
+      // Single records need no feature level.
       CompletableFuture<Long> outcome =
-          writer.importRecord(
-              record.payload(), Math.min(record.timestampMillis(), maxTimestampMillis));
+          batch.size() == 1
+              ? writer.importRecord(batch.getFirst(), timestampMillis)
+              : writer.importBatch(batch, timestampMillis);
       var _ = outcome.getNow(0L);
       return true;
     } catch (BackpressureException e) {

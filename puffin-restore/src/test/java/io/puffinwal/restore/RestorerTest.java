@@ -9,6 +9,7 @@ import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.testkit.TestCluster;
@@ -47,6 +48,9 @@ class RestorerTest {
   private final List<String> assignedNames = new ArrayList<>();
   private boolean capsTimestamps;
 
+  /** The source has a batch at each multiple of this. */
+  private int batchSize = 1;
+
   /** Null until the restore has marked the cluster. */
   private @Nullable List<SourceConsumer> expiredConsumers;
 
@@ -69,6 +73,25 @@ class RestorerTest {
     assertDelivery("new", 10, 20);
     assertDelivery("current", 18, 20);
     assertThat(assignedNames).containsExactly("lagging", "new", "current");
+  }
+
+  @Test
+  void interruptedRestoreLeavesWholeBatchesAndItsRepetitionCompletesThem() {
+    batchSize = 2;
+    remainingStepCount.set(5);
+    assertThatThrownBy(() -> restore(List.of(HELD_LOG)))
+        .hasStackTraceContaining("Injected failure");
+    try (LogWriter writer = client.openWriter(HELD_LOG.name()).join()) {
+      assertThat(writer.getSettledEndSequence()).isIn(10L, 12L, 14L);
+    }
+    remainingStepCount.set(Integer.MAX_VALUE);
+
+    restore(List.of(HELD_LOG));
+
+    assertRange(HELD_LOG);
+    assertThat(client.openReader(HELD_LOG.name()).readRecords(16, 20, 1 << 20).join())
+        .map(LogRecord::endsBatch)
+        .containsExactly(false, true, false, true);
   }
 
   @Test
@@ -250,7 +273,8 @@ class RestorerTest {
               long sequence = sequences.nextLong();
               return new SourceRecord(
                   createPayload(sequence),
-                  log.lastTimestampMillis() - (log.endSequence() - 1 - sequence));
+                  log.lastTimestampMillis() - (log.endSequence() - 1 - sequence) / batchSize,
+                  (sequence + 1) % batchSize == 0);
             };
           }
         };

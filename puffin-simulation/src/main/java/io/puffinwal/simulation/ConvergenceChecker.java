@@ -99,7 +99,7 @@ final class ConvergenceChecker {
               pendingReadCount--;
               List<byte[]> payloads = new ArrayList<>();
               records.copyRecords(
-                  log.getId().getTimestampBytes(), (_, payload, _) -> payloads.add(payload));
+                  log.getId().getTimestampBytes(), (_, payload, _, _, _) -> payloads.add(payload));
               if (!payloads.isEmpty()
                   && IntStream.range(0, payloads.size())
                       .allMatch(

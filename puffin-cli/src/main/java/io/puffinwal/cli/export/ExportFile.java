@@ -109,6 +109,8 @@ public final class ExportFile implements RestoreSource, AutoCloseable {
       throw new CommandException(
           "%s has no log with prefix=%s".formatted(inputName, options.logPrefix));
     }
+    skippedRecordCount +=
+        logsByName.values().stream().mapToLong(SpooledLog::getIncompleteBatchCount).sum();
     spool.flushRecords();
   }
 
@@ -165,7 +167,8 @@ public final class ExportFile implements RestoreSource, AutoCloseable {
     }
     if (log != null && options.acceptsIncomplete && log.hasTruncatedGapBefore(line)) {
       SourceLog skipped = log.toSourceLog();
-      skippedRecordCount += skipped.endSequence() - skipped.firstSequence();
+      skippedRecordCount +=
+          skipped.endSequence() - skipped.firstSequence() + log.getIncompleteBatchCount();
       log = null;
     }
     if (log == null) {
@@ -175,7 +178,7 @@ public final class ExportFile implements RestoreSource, AutoCloseable {
     }
     log.addLine(line);
     if (line.payloadBase64() != null) {
-      spool.appendRecord(line.payloadBase64(), line.timestampMillis());
+      spool.appendRecord(line.payloadBase64(), line.timestampMillis(), line.endsBatch());
       uncommittedRecordCount += line.committed() || line.truncated() ? 0 : 1;
     }
   }
@@ -190,7 +193,10 @@ public final class ExportFile implements RestoreSource, AutoCloseable {
     return uncommittedRecordCount;
   }
 
-  /** Returns the number of records without a sequence, and of truncated ones before a gap. */
+  /**
+   * Returns the number of records without a sequence, of truncated ones before a gap, and of those
+   * in a batch that the input has cut.
+   */
   public long getSkippedRecordCount() {
     return skippedRecordCount;
   }

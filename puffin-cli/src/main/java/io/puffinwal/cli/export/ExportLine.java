@@ -56,6 +56,8 @@ public sealed interface ExportLine {
    * @param truncated true if the record is below the log's truncation point, but not yet released
    * @param deleted true in the only line of a deleted log, which has its end sequence
    * @param timestampMillis 0 if the record has none
+   * @param batchIndex the record's index in its atomic batch; absent if 0
+   * @param batchSize the number of records in that batch; 0 and absent for a single record
    * @param payloadBase64 null in the last line of a log without readable records, which has its end
    *     sequence
    */
@@ -72,8 +74,14 @@ public sealed interface ExportLine {
       boolean truncated,
       boolean deleted,
       long timestampMillis,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int batchIndex,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int batchSize,
       @JsonProperty(required = true) byte @Nullable [] payloadBase64)
-      implements ExportLine {}
+      implements ExportLine {
+    public boolean endsBatch() {
+      return batchIndex + 1 >= batchSize;
+    }
+  }
 
   /** A reason why the export may be incomplete. */
   record Problem(String description) implements ExportLine {}

@@ -18,10 +18,10 @@ import java.nio.file.StandardOpenOption;
  * even from a pipe or a file that changes. Only its owner can read it, and it has no name, so it
  * disappears with the process. One thread writes, and then any number read.
  *
- * <p>Layout of a record: {@code timestampMillis:i64 length:i32 payload}.
+ * <p>Layout of a record: {@code timestampMillis:i64 length:i32 endsBatch:u8 payload}.
  */
 final class RecordSpool implements AutoCloseable {
-  private static final int RECORD_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int RECORD_HEADER_BYTES = Long.BYTES + Integer.BYTES + 1;
 
   private final Path directory;
   private final FileChannel channel;
@@ -45,10 +45,11 @@ final class RecordSpool implements AutoCloseable {
     return endOffset;
   }
 
-  void appendRecord(byte[] payload, long timestampMillis) throws IOException {
+  void appendRecord(byte[] payload, long timestampMillis, boolean endsBatch) throws IOException {
     try {
       output.writeLong(timestampMillis);
       output.writeInt(payload.length);
+      output.writeBoolean(endsBatch);
       output.write(payload);
     } catch (IOException e) {
       throw createWriteFailure(e);
@@ -80,7 +81,10 @@ final class RecordSpool implements AutoCloseable {
       @Override
       public SourceRecord readRecord() throws IOException {
         ByteBuffer header = readBytes(RECORD_HEADER_BYTES);
-        return new SourceRecord(readBytes(header.getInt(Long.BYTES)).array(), header.getLong(0));
+        return new SourceRecord(
+            readBytes(header.getInt(Long.BYTES)).array(),
+            header.getLong(0),
+            header.get(RECORD_HEADER_BYTES - 1) != 0);
       }
 
       private ByteBuffer readBytes(int length) throws IOException {

@@ -7,6 +7,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.restore.SourceLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The range of one log's lines in an export. Its methods take lines with a sequence, and throw
@@ -22,6 +23,12 @@ final class SpooledLog {
   private long tokenOffset;
   private long lastTimestampMillis;
   private boolean isDeleted;
+
+  /** The last record if it does not end its batch. */
+  private @Nullable RecordLine openBatchLine;
+
+  private long batchPayloadBytes;
+
   private boolean hasEndLine;
 
   /** Starts a log without records at the sequence of {@code line}. */
@@ -59,6 +66,7 @@ final class SpooledLog {
           "the records of log=%s are not consecutive: sequence=%d expectedSequence=%d"
               .formatted(name, line.sequence(), endSequence));
     }
+    checkBatch(line, payload == null ? 0 : payload.length);
     lastEpoch = Math.max(lastEpoch, Math.max(line.epoch(), line.lastEpoch()));
     tokenOffset = Math.max(tokenOffset, line.tokenOffset());
     if (payload == null) {
@@ -66,6 +74,37 @@ final class SpooledLog {
       isDeleted = line.deleted();
     } else {
       addRecord(line, payload.length);
+    }
+  }
+
+  /** Returns the number of last records whose batch has not ended. They are not restored. */
+  int getIncompleteBatchCount() {
+    return openBatchLine == null ? 0 : openBatchLine.batchIndex() + 1;
+  }
+
+  private void checkBatch(RecordLine line, int payloadBytes) {
+    RecordLine previous = openBatchLine;
+    if (line.batchIndex() != getIncompleteBatchCount()
+        || (previous != null
+            && (line.batchSize() != previous.batchSize()
+                || line.timestampMillis() != previous.timestampMillis()
+                || line.truncated() != previous.truncated()
+                || line.payloadBase64() == null))) {
+      throw new IllegalArgumentException(
+          "the records of a batch of log=%s are incomplete, or differ in batchSize, timestampMillis or truncated: batchIndex=%d expectedBatchIndex=%d"
+              .formatted(name, line.batchIndex(), getIncompleteBatchCount()));
+    }
+    batchPayloadBytes = payloadBytes + (previous == null ? 0 : batchPayloadBytes);
+    if (line.batchSize() > LogWriter.MAX_BATCH_RECORD_COUNT
+        || (previous != null && batchPayloadBytes > LogWriter.MAX_BATCH_BYTES)) {
+      throw new IllegalArgumentException(
+          "a batch of log=%s exceeds %d records or %d bytes: batchSize=%d payloadBytes=%d"
+              .formatted(
+                  name,
+                  LogWriter.MAX_BATCH_RECORD_COUNT,
+                  LogWriter.MAX_BATCH_BYTES,
+                  line.batchSize(),
+                  batchPayloadBytes));
     }
   }
 
@@ -85,16 +124,18 @@ final class SpooledLog {
           "a truncated record of log=%s follows a readable one".formatted(name));
     }
     lastTimestampMillis = line.timestampMillis();
+    openBatchLine = line.endsBatch() ? null : line;
     endSequence++;
     truncationPoint = line.truncated() ? endSequence : truncationPoint;
   }
 
   SourceLog toSourceLog() {
+    long wholeBatchEnd = endSequence - getIncompleteBatchCount();
     return new SourceLog(
         name,
         firstSequence,
-        truncationPoint,
-        endSequence,
+        Math.min(truncationPoint, wholeBatchEnd),
+        wholeBatchEnd,
         isDeleted,
         lastEpoch,
         tokenOffset,

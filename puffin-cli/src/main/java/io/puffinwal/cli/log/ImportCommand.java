@@ -137,7 +137,7 @@ final class ImportCommand implements Callable<Integer> {
     }
     if (result.skippedRecordCount > 0) {
       text.append(
-          "Skipped %d records that have no sequence, or are truncated and precede a gap.%n"
+          "Skipped %d records that have no sequence, are truncated and precede a gap, or are in an incomplete batch.%n"
               .formatted(result.skippedRecordCount));
     }
     if (result.lastRecordTime != null) {

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
@@ -23,9 +25,9 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends the lines of a stream, pipelined, and prints each committed sequence. One thread reads
- * and appends; the caller's thread waits for the outcomes in order, so it prints every commit that
- * precedes a failure. Single use.
+ * Appends the lines of a stream, in pipelined batches of a fixed size, and prints each committed
+ * sequence. One thread reads and appends; the caller's thread waits for the outcomes in order, so
+ * it prints every commit that precedes a failure. Single use.
  */
 final class LineAppender {
   /** Hexadecimal, the longest encoding, doubles the size; the rest allows for white space. */
@@ -39,13 +41,15 @@ final class LineAppender {
       new ArrayBlockingQueue<>(MAX_UNPRINTED_OUTCOME_COUNT);
   private final LogWriter writer;
   private final RecordEncoding encoding;
+  private final int batchSize;
   private final Duration timeout;
   private boolean isInputStopped;
   private long acceptedCount;
   private long committedCount;
   private @Nullable CommandException lineFailure;
 
-  LineAppender(LogWriter writer, RecordEncoding encoding, Duration timeout) {
+  LineAppender(LogWriter writer, RecordEncoding encoding, int batchSize, Duration timeout) {
+    this.batchSize = batchSize;
     this.writer = writer;
     this.encoding = encoding;
     this.timeout = timeout;
@@ -81,9 +85,10 @@ final class LineAppender {
         output.flush();
         return;
       }
-      output.write(
-          Long.toString(writer.getSettledEndSequence() + committedCount - 1).getBytes(US_ASCII));
-      output.write('\n');
+      for (long lineIndex = committedCount - batchSize; lineIndex < committedCount; lineIndex++) {
+        output.write(Long.toString(writer.getSettledEndSequence() + lineIndex).getBytes(US_ASCII));
+        output.write('\n');
+      }
     }
   }
 
@@ -105,12 +110,14 @@ final class LineAppender {
     return acceptedCount;
   }
 
-  private synchronized CompletableFuture<Long> appendUnlessStopped(byte[] payload) {
+  private synchronized CompletableFuture<Long> appendUnlessStopped(List<byte[]> batch) {
     if (isInputStopped) {
       throw new CancellationException("stdout has failed");
     }
-    CompletableFuture<Long> outcome = writer.appendRecord(payload);
-    acceptedCount++;
+    // Single records need no feature level.
+    CompletableFuture<Long> outcome =
+        batchSize == 1 ? writer.appendRecord(batch.getFirst()) : writer.appendBatch(batch);
+    acceptedCount += batchSize;
     return outcome;
   }
 
@@ -118,8 +125,8 @@ final class LineAppender {
     var reader = new LineReader(input, MAX_ENCODED_LINE_BYTES);
     try {
       try {
-        for (byte[] line = reader.readLine(); line != null; line = reader.readLine()) {
-          outcomes.put(appendWithBackpressure(encoding.decodeLine(line)));
+        for (List<byte[]> batch = readBatch(reader); !batch.isEmpty(); batch = readBatch(reader)) {
+          outcomes.put(appendWithBackpressure(batch));
         }
         outcomes.put(endOfInput);
       } catch (IOException | RuntimeException | Error e) {
@@ -130,16 +137,40 @@ final class LineAppender {
     }
   }
 
-  private CompletableFuture<Long> appendWithBackpressure(byte[] payload)
+  /** Returns the next {@code batchSize} payloads, or none at the end of the input. */
+  private List<byte[]> readBatch(LineReader reader) throws IOException {
+    List<byte[]> batch = new ArrayList<>(batchSize);
+    long payloadBytes = 0;
+    for (byte[] line = reader.readLine(); line != null; line = reader.readLine()) {
+      batch.add(encoding.decodeLine(line));
+      if (batch.size() == batchSize) {
+        return batch;
+      }
+      payloadBytes += batch.getLast().length;
+      if (payloadBytes > LogWriter.MAX_BATCH_BYTES) {
+        throw new IllegalArgumentException(
+            "The batch exceeds the limit of %d payload bytes. Lower --batch-size."
+                .formatted(LogWriter.MAX_BATCH_BYTES));
+      }
+    }
+    if (!batch.isEmpty()) {
+      throw new IllegalArgumentException(
+          "The input ends inside a batch: lineCount=%d batchSize=%d."
+              .formatted(batch.size(), batchSize));
+    }
+    return batch;
+  }
+
+  private CompletableFuture<Long> appendWithBackpressure(List<byte[]> batch)
       throws InterruptedException {
     while (true) {
       try {
-        return appendUnlessStopped(payload);
+        return appendUnlessStopped(batch);
       } catch (QueueFullException _) {
         // The timeout of the oldest pending append bounds this wait.
-        writer.waitForCapacity(payload.length).join();
+        writer.waitForBatchCapacity(batch).join();
       } catch (StorageFullException e) {
-        if (!waitForCompletion(writer.waitForCapacity(payload.length))) {
+        if (!waitForCompletion(writer.waitForBatchCapacity(batch))) {
           throw e;
         }
       }
@@ -159,7 +190,7 @@ final class LineAppender {
     }
     try {
       outcome.get();
-      committedCount++;
+      committedCount += batchSize;
       return true;
     } catch (ExecutionException e) {
       Throwable cause = outcome.exceptionNow();

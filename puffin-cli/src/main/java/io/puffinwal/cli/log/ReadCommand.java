@@ -58,7 +58,8 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
       names = "--to",
       paramLabel = "N",
       converter = SequenceConverter.class,
-      description = "Stop before this sequence. Default: the tail.")
+      description =
+          "Stop before this sequence, or after the batch that it is inside. Default: the tail.")
   private long endSequence = Long.MAX_VALUE;
 
   @Option(
@@ -164,7 +165,7 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
         }
         for (LogRecord record : records) {
           // A tail can start before a time in the future.
-          if (record.sequence() < endSequence
+          if (record.sequence() - record.batchIndex() < endSequence
               && (startTime == null || record.timestampMillis() >= startTime.toEpochMilli())) {
             writeRecord(record, stdout);
           }
@@ -176,6 +177,12 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
     }
   }
 
+  private static String formatBatchFields(LogRecord record) {
+    return record.batchSize() == 1
+        ? ""
+        : ",\"batchIndex\":" + record.batchIndex() + ",\"batchSize\":" + record.batchSize();
+  }
+
   private void writeRecord(LogRecord record, OutputStream stdout) throws IOException {
     if (clientOptions.isJson()) {
       String prefix =
@@ -185,6 +192,7 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
               + record.epoch()
               + ",\"timestampMillis\":"
               + record.timestampMillis()
+              + formatBatchFields(record)
               + ",\"payloadBase64\":\"";
       stdout.write(prefix.getBytes(US_ASCII));
       stdout.write(RecordEncoding.BASE64.encodeRecord(record.payload()));

@@ -1,9 +1,11 @@
 package io.puffinwal.cli.log;
 
 import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.console.CommandException;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -18,7 +20,7 @@ final class TruncateCommand extends TakeoverCommand {
       required = true,
       paramLabel = "N",
       converter = SequenceConverter.class,
-      description = "The first sequence to keep; at most the log's end.")
+      description = "The first sequence to keep; at most the log's end, and not inside a batch.")
   private long startSequence;
 
   @Override
@@ -26,6 +28,7 @@ final class TruncateCommand extends TakeoverCommand {
     // Checked before the takeover, so that a mistyped value does not fence the writer.
     Optional<LogRange> range = queryRange(client);
     range.ifPresent(value -> requireWithinLog(value.endSequenceExclusive()));
+    range.ifPresent(value -> requireBatchBoundary(client, value));
     try (LogWriter writer = confirmAndOpenWriter(client, () -> describeEffect(range))) {
       requireWithinLog(writer.getSettledEndSequence());
       waitForChange(writer.truncateLog(startSequence));
@@ -39,6 +42,29 @@ final class TruncateCommand extends TakeoverCommand {
       throw new CommandException(
           "--below %d exceeds the end of log '%s', %d; nothing was truncated"
               .formatted(startSequence, name, endSequence));
+    }
+  }
+
+  /** If the record is unreadable, the writer decides: it needs no read in a log without batches. */
+  private void requireBatchBoundary(PuffinClient client, LogRange range) {
+    if (startSequence <= range.startSequenceInclusive()
+        || startSequence == range.endSequenceExclusive()) {
+      return;
+    }
+    List<LogRecord> page =
+        client
+            .openReader(name)
+            .readRecords(startSequence, startSequence + 1, 1)
+            .exceptionally(_ -> List.of())
+            .join();
+    if (!page.isEmpty() && page.getFirst().batchIndex() > 0) {
+      throw new CommandException(
+          "--below %d is inside a batch of log '%s'; nothing was truncated. Pass the batch's start, %d, or its end, %d"
+              .formatted(
+                  startSequence,
+                  name,
+                  startSequence - page.getFirst().batchIndex(),
+                  startSequence + page.size()));
     }
   }
 

@@ -312,6 +312,8 @@ final class RecordExporter {
               /* truncated= */ false,
               /* deleted= */ false,
               0,
+              /* batchIndex= */ 0,
+              /* batchSize= */ 0,
               null));
     } else {
       exportDeletion(name, new Deletion(entry));
@@ -334,6 +336,8 @@ final class RecordExporter {
               /* truncated= */ false,
               /* deleted= */ true,
               0,
+              /* batchIndex= */ 0,
+              /* batchSize= */ 0,
               null));
     }
   }
@@ -427,6 +431,12 @@ final class RecordExporter {
     if (segment == null && endIndex > index) {
       problems.add("No given directory has the sequences of segment=" + id);
     }
+    var batches =
+        new WholeBatchFilter(
+            line -> {
+              readableCount += line.truncated() ? 0 : 1;
+              output.accept(line);
+            });
     while (index < endIndex) {
       long startIndex = index;
       Replica source =
@@ -452,11 +462,10 @@ final class RecordExporter {
           .slice(index, endIndex)
           .copyRecords(
               id.getTimestampBytes(),
-              (recordIndex, payload, timestampMillis) -> {
+              (recordIndex, payload, timestampMillis, batchIndex, batchSize) -> {
                 boolean isTruncated =
                     segment != null && segment.startSequence() + recordIndex < startSequence;
-                readableCount += isTruncated ? 0 : 1;
-                output.accept(
+                batches.addLine(
                     new RecordLine(
                         id.name().toString(),
                         segment == null ? null : segment.startSequence() + recordIndex,
@@ -469,9 +478,16 @@ final class RecordExporter {
                         isTruncated,
                         /* deleted= */ false,
                         timestampMillis,
+                        batchIndex,
+                        batchSize == 1 ? 0 : batchSize,
                         payload));
               });
       index += records.count();
+    }
+    if (batches.getOmittedCount() > 0) {
+      problems.add(
+          "Records of incomplete batches are omitted: segment=%s recordCount=%d"
+              .formatted(id, batches.getOmittedCount()));
     }
     return null;
   }

@@ -77,6 +77,25 @@ class ExportFileTest {
   }
 
   @Test
+  void skipsTheBatchInWhichAnUnverifiedFileEnds() throws IOException {
+    acceptsUnverified = true;
+    String lines =
+        """
+        {"log":"a","sequence":0,"batchSize":2,"payloadBase64":""}
+        {"log":"a","sequence":1,"batchIndex":1,"batchSize":2,"payloadBase64":""}
+        {"log":"a","sequence":2,"batchSize":2,"payloadBase64":""}
+        """;
+
+    try (ExportFile file = readExport(lines.getBytes(UTF_8))) {
+      SourceLog log = createLog("a", 0, 0, 2, false, 0, 0);
+      assertThat(file.listLogs()).containsExactly(log);
+      assertThat(file.getSkippedRecordCount()).isOne();
+      assertThat(file.openRecords(log, 0).readRecord().endsBatch()).isFalse();
+      assertThat(file.openRecords(log, 1).readRecord().endsBatch()).isTrue();
+    }
+  }
+
+  @Test
   void refusesEveryCutFile() {
     byte[] content = EXPORT.strip().getBytes(UTF_8);
     for (int length = 0; length < content.length; length++) {
@@ -194,6 +213,10 @@ class ExportFileTest {
           {'log':'a','sequence':1,'deleted':true,'payloadBase64':'AQ=='} | log=a is deleted
           {'log':'a','sequence':0,'payloadBase64':'AQ=='} {'log':'a','sequence':1,'deleted':true,'payloadBase64':null} | log=a is deleted
           {'log':'a','sequence':1,'deleted':true,'payloadBase64':null} {'log':'a','sequence':1,'payloadBase64':'AQ=='} | log=a is deleted
+          {'log':'a','sequence':1,'batchIndex':1,'batchSize':2,'payloadBase64':''} | expectedBatchIndex=0
+          {'log':'a','sequence':0,'batchSize':2,'payloadBase64':''} {'log':'a','sequence':1,'payloadBase64':''} | expectedBatchIndex=1
+          {'log':'a','sequence':0,'batchSize':2,'truncated':true,'payloadBase64':''} {'log':'a','sequence':1,'batchIndex':1,'batchSize':2,'payloadBase64':''} | or truncated
+          {'log':'a','sequence':0,'batchSize':1001,'payloadBase64':''} | batchSize=1001
           {'cursor':{'consumer':'feed','log':'a','sequence':1}} | registers consumer=feed
           {'consumer':{'name':'feed'}} | logPrefix
           """)

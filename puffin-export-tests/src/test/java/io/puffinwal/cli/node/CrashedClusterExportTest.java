@@ -319,7 +319,10 @@ class CrashedClusterExportTest {
                         requireNonNull(line.sequence()),
                         line.epoch(),
                         requireNonNull(line.payloadBase64()),
-                        line.timestampMillis()))
+                        line.timestampMillis(),
+                        LogRecord.UNKNOWN_HISTORY,
+                        line.batchIndex(),
+                        Math.max(1, line.batchSize())))
             .toList();
     long startSequence = requireNonNull(lines.getFirst().sequence());
     assertThat(lines).hasSize(Math.max(1, records.size())).noneMatch(RecordLine::deleted);

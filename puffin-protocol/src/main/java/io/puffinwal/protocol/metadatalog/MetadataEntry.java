@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  *     was opened. They are never archived or forgotten
  * @param tokenOffset R13: the number of epochs that opens without a token have used or skipped
  *     since a restore, or 0. See {@link #translateToken}
+ * @param hasBatches R30: true from before the first batch is sent on, also in all later epochs
  */
 @RecordBuilder
 public record MetadataEntry(
@@ -49,13 +50,26 @@ public record MetadataEntry(
     long maxTimestampMillis,
     EpochHistory history,
     List<HistoryBoundary> boundaries,
-    long tokenOffset)
+    long tokenOffset,
+    boolean hasBatches)
     implements MetadataEntryBuilder.With {
 
   /** Stands for the entry of a log that was never created. */
   public static final MetadataEntry NONE =
       new MetadataEntry(
-          0, 0, 0, 0, 0, true, List.of(), Opening.UNKNOWN, 0, EpochHistory.EMPTY, List.of(), 0);
+          0,
+          0,
+          0,
+          0,
+          0,
+          true,
+          List.of(),
+          Opening.UNKNOWN,
+          0,
+          EpochHistory.EMPTY,
+          List.of(),
+          0,
+          false);
 
   /** Returns the segment that receives appends, or null if the log is deleted. */
   public @Nullable Segment findOpenSegment() {
@@ -168,7 +182,8 @@ public record MetadataEntry(
         maxTimestampMillis,
         history.addEpoch(epoch, epochStartSequence, endSequence, opening),
         boundaries,
-        tokenOffset);
+        tokenOffset,
+        hasBatches);
   }
 
   /**

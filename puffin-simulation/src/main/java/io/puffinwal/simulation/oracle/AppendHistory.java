@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One append that a writer has accepted: its bytes, its outcome and its durable copies. */
+/** One record that a writer has accepted: its bytes, its outcome and its durable copies. */
 public final class AppendHistory {
   final LogHistory log;
   final long epoch;
@@ -20,6 +20,8 @@ public final class AppendHistory {
   @Nullable QuorumLogHistory segment;
   long index;
   boolean isAcknowledged;
+  int batchIndex;
+  int batchSize = 1;
 
   /** Known once a replica stores the record; 0 in a segment without timestamps. */
   long timestampMillis;
@@ -54,6 +56,14 @@ public final class AppendHistory {
 
   public long getSequence() {
     return sequence;
+  }
+
+  public boolean startsBatch() {
+    return batchIndex == 0;
+  }
+
+  public boolean endsBatch() {
+    return batchIndex + 1 == batchSize;
   }
 
   public long getTimestampMillis() {

@@ -6,6 +6,7 @@ import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.RecordTrailer;
 import io.puffinwal.simulation.runtime.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -93,6 +94,7 @@ public final class ConsumerHistory {
           heldBytes +=
               RecordBatch.RECORD_HEADER_BYTES
                   + append.payload.length
+                  + (append.batchSize > 1 ? RecordTrailer.BATCH_FIELD_BYTES : 0)
                   + append.segment.id.getTimestampBytes();
         }
       }
@@ -239,6 +241,12 @@ public final class ConsumerHistory {
           sequence < log.getBounds().startSequence(), RarePath.CONSUMER_READ_TRUNCATED_RECORD);
       oracle.countPathIf(sequence > 0 && sequence == initialCursor, RarePath.CONSUMER_RESUMED);
       log.checkRecords(sequence, page.records());
+      oracle.require(
+          !log.isInsideBatch(sequence),
+          Violation.Invariant.BATCH,
+          info,
+          "received a page that starts inside a batch:",
+          page);
       nextSequences.put(log, page.getEndSequence());
     }
 

@@ -142,9 +142,39 @@ public final class LogHistory {
     return append;
   }
 
+  /** Like {@link #addAppend}, for the records of one batch. */
+  public List<AppendHistory> addBatch(long epoch, long firstSequence, List<byte[]> payloads) {
+    List<AppendHistory> batch = new ArrayList<>();
+    for (byte[] payload : payloads) {
+      AppendHistory append = addAppend(epoch, firstSequence + batch.size(), payload);
+      append.batchIndex = batch.size();
+      append.batchSize = payloads.size();
+      batch.add(append);
+    }
+    return batch;
+  }
+
+  /** Returns true if the committed records on both sides of {@code sequence} are of one batch. */
+  public boolean isInsideBatch(long sequence) {
+    return sequence > 0
+        && sequence <= committedAppends.size()
+        && !getCommittedAppend(sequence - 1).endsBatch();
+  }
+
+  private void checkBoundary(long sequence, String description) {
+    oracle.require(
+        !isInsideBatch(sequence),
+        Invariant.BATCH,
+        description,
+        "is inside a batch:",
+        name,
+        sequence);
+  }
+
   /** Checks a writer's acknowledgement. */
   public void checkAcknowledged(AppendHistory append) {
     oracle.countPath(RarePath.APPEND_COMMITTED);
+    oracle.countPathIf(append.batchIndex == 1, RarePath.ATOMIC_BATCH_COMMITTED);
     oracle.countPathIf(append.epoch < provenEpoch, RarePath.FENCED_APPEND_COMMITTED);
     checkOutcome(append, AppendOutcome.COMMITTED);
     checkDurability(append);
@@ -200,6 +230,7 @@ public final class LogHistory {
         "after",
         before);
     proveEnd(range.endSequenceExclusive());
+    checkBoundary(range.endSequenceExclusive(), "The end of the log");
     proveStart(range.startSequenceInclusive());
     provenEpoch = Math.max(provenEpoch, range.epoch());
   }
@@ -245,6 +276,8 @@ public final class LogHistory {
         oracle.require(
             append.epoch == record.epoch()
                 && append.timestampMillis == record.timestampMillis()
+                && append.batchIndex == record.batchIndex()
+                && append.batchSize == record.batchSize()
                 && Arrays.equals(append.payload, record.payload()),
             Invariant.RECORD_IDENTITY,
             "Read",
@@ -252,6 +285,9 @@ public final class LogHistory {
             "but the log has",
             append);
       }
+    }
+    if (!records.isEmpty()) {
+      checkBoundary(sequence, "The end of a page");
     }
   }
 
@@ -261,6 +297,7 @@ public final class LogHistory {
     if (!proveEnd(sequence)) {
       return;
     }
+    checkBoundary(sequence, "The result of a search");
     boolean isInside = sequence < before.endSequence;
     oracle.countPathIf(isInside && sequence > requestedStart, RarePath.SEQUENCE_FOUND_BY_TIME);
     oracle.require(
@@ -327,6 +364,7 @@ public final class LogHistory {
   void addCommittedStart(long startSequence) {
     if (startSequence > committedStart) {
       committedStart = startSequence;
+      checkBoundary(startSequence, "The truncation point");
       checkTruncationSource(startSequence);
     }
   }

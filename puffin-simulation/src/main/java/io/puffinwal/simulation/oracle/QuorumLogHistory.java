@@ -88,6 +88,9 @@ final class QuorumLogHistory {
 
   void addDurableState(String nodeId, int zoneIndex, ReplicaState state) {
     maxPositionByNodeId.merge(nodeId, state.position(), Position::max);
+    checkBoundary(state.position().end(), "position", nodeId);
+    checkBoundary(state.commit().end(), "commit position", nodeId);
+    checkBoundary(state.trimIndex(), "trim index", nodeId);
     if (!state.isDeleted() && state.promisedEpoch() == state.position().epoch()) {
       if (id.isMetadataLog() && state.position().end() >= state.trimIndex()) {
         addAcknowledgedEntry(zoneIndex, state.position());
@@ -98,6 +101,20 @@ final class QuorumLogHistory {
               state.promisedEpoch(), epoch -> new long[oracle.zoneCount]);
       limits[zoneIndex] = Math.max(limits[zoneIndex], state.position().end() + 1);
     }
+  }
+
+  /** R30. */
+  private void checkBoundary(long endIndex, String description, Object source) {
+    AppendHistory last = appendByIndex.get(endIndex - 1);
+    oracle.require(
+        last == null || last.endsBatch(),
+        Invariant.BATCH,
+        source,
+        "has a",
+        description,
+        "inside a batch:",
+        id,
+        endIndex);
   }
 
   /** An owner may act on a committed entry before any message shows its commit position. */
@@ -343,7 +360,8 @@ final class QuorumLogHistory {
     records.copyRecords(id.getTimestampBytes(), this::checkRecord);
   }
 
-  private void checkRecord(long index, byte[] payload, long timestampMillis) {
+  private void checkRecord(
+      long index, byte[] payload, long timestampMillis, int batchIndex, int batchSize) {
     AppendHistory append = getLog().findAppend(id.epoch(), AppendHistory.readSequence(payload));
     if (append != null && append.segment == null && !hasAppend(index)) {
       append.segment = this;
@@ -357,7 +375,9 @@ final class QuorumLogHistory {
         append != null
             && appendByIndex.get(index) == append
             && Arrays.equals(append.payload, payload)
-            && append.timestampMillis == timestampMillis,
+            && append.timestampMillis == timestampMillis
+            && append.batchIndex == batchIndex
+            && append.batchSize == batchSize,
         Invariant.RECORD_IDENTITY,
         "A replica stores a foreign or misplaced record:",
         id,

@@ -64,6 +64,11 @@ public final class Violation extends RuntimeException {
      */
     NO_SKIPPED_RECORD,
     TIMESTAMP,
+    /**
+     * R30: no position, page or truncation point is inside a batch, and each record states its
+     * batch.
+     */
+    BATCH,
     FEATURE_LEVEL,
 
     /** One opener per epoch succeeds or sends appends, and no join gives a loser a majority. */

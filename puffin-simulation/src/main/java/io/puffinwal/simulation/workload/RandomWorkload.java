@@ -1,11 +1,13 @@
 package io.puffinwal.simulation.workload;
 
+import io.puffinwal.client.LogWriter;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.ConsumerHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,6 +18,7 @@ public final class RandomWorkload {
   private static final int MAX_STREAMS_PER_CLIENT = 3;
   private static final int MAX_PENDING_CALLS_PER_CLIENT = 12;
   private static final int MAX_PENDING_APPENDS = 80;
+  private static final int MAX_BATCH_SIZE = 12;
 
   private enum Action {
     APPEND(100),
@@ -53,6 +56,7 @@ public final class RandomWorkload {
   private final int maxBurstCount;
   private final int maxPayloadBytes;
   private final double maxGapMillis;
+  private final double batchChance;
   private long remainingPayloadBytes;
   private EventLoop.@Nullable Timer timer;
 
@@ -72,6 +76,7 @@ public final class RandomWorkload {
     weights = Arrays.stream(Action.values()).mapToInt(this::drawWeight).toArray();
     maxBurstCount = random.pickInt(1, 2, 4, 16);
     maxGapMillis = random.pickInt(50, 100, 200);
+    batchChance = random.pickInt(0, 0, 10, 50, 100) / 100.0;
     scheduler.writeTrace("action weights:", List.of(Action.values()), Arrays.toString(weights));
   }
 
@@ -161,9 +166,13 @@ public final class RandomWorkload {
                 && remainingPayloadBytes > 0
                 && writer.getPendingCount() < MAX_PENDING_APPENDS;
             count--) {
-          int sizeBytes =
-              (int) random.drawLogUniform(Math.max(8, maxPayloadBytes >> 10), maxPayloadBytes);
-          if (writer.appendRecord(sizeBytes) == null) {
+          boolean isBatch = random.drawChance(batchChance);
+          List<Integer> sizes =
+              drawPayloadSizes(isBatch ? (int) random.drawLogUniform(2, MAX_BATCH_SIZE) : 1);
+          int sizeBytes = sizes.stream().mapToInt(Integer::intValue).sum();
+          if (isBatch
+              ? writer.appendBatch(sizes).isEmpty()
+              : writer.appendRecord(sizeBytes) == null) {
             writer.waitForCapacity(sizeBytes);
             return;
           }
@@ -184,6 +193,21 @@ public final class RandomWorkload {
       case DELETE -> writer.deleteLog();
       default -> writer.close();
     }
+  }
+
+  /** Returns {@code count} sizes, or fewer if a further one would exceed the limit of a batch. */
+  private List<Integer> drawPayloadSizes(int count) {
+    List<Integer> sizes = new ArrayList<>();
+    for (long byteCount = 0; sizes.size() < count; ) {
+      int sizeBytes =
+          (int) random.drawLogUniform(Math.max(8, maxPayloadBytes >> 10), maxPayloadBytes);
+      byteCount += sizeBytes;
+      if (byteCount > LogWriter.MAX_BATCH_BYTES) {
+        break;
+      }
+      sizes.add(sizeBytes);
+    }
+    return sizes;
   }
 
   private void performClientAction(Action action, SimulatedClient client, LogHistory log) {

@@ -92,7 +92,7 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
           log.checkRecords(nextSequence, records);
           log.checkNotTruncated(before, nextSequence);
           nextSequence += records.size();
-          if (records.isEmpty() || nextSequence > endSequence) {
+          if (records.isEmpty() || SimulatedClient.exceedsRange(records, endSequence)) {
             client.scheduler.reportViolation(Invariant.SEQUENCE_ORDER, "Invalid page: " + this);
           }
           // The arrays belong to the receiver, so no other reader may see this.

@@ -161,12 +161,20 @@ public final class SimulatedClient {
           if (records.isEmpty() && startSequence < endSequence) {
             log.checkEndOfLog(before, startSequence);
           }
-          if (records.size() > endSequence - startSequence) {
+          if (exceedsRange(records, endSequence)) {
             scheduler.reportViolation(Invariant.SEQUENCE_ORDER, "A page exceeds its range");
           }
           return records;
         },
         failure -> checkReadFailure(log, before, startSequence, failure));
+  }
+
+  /** Only the last batch of a page may extend beyond {@code endSequence}. */
+  static boolean exceedsRange(List<LogRecord> page, long endSequence) {
+    return !page.isEmpty()
+        && Math.max(
+                page.getFirst().sequence(), page.getLast().sequence() - page.getLast().batchIndex())
+            >= endSequence;
   }
 
   public Operation<Long> findSequence(LogHistory log, long timeMillis) {

@@ -8,8 +8,10 @@ import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.internal.writer.WriterHandle;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.RarePath;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A production writer, and the checks on the order and the outcomes of its appends. */
@@ -109,28 +112,61 @@ public final class SimulatedWriter {
 
   /** Appends a random payload. Returns null if the writer refuses it. */
   public @Nullable AppendHistory appendRecord(int sizeBytes) {
-    byte[] payload =
-        AppendHistory.createPayload(
-            log.getNextSequence(getEpoch()), sizeBytes, client.getProcess().getRandom());
-    byte[] buffer = payload.clone();
+    List<AppendHistory> appends =
+        appendPayloads(
+            List.of(sizeBytes),
+            buffers ->
+                writer.appendRecord(
+                    buffers.getFirst(), 0, buffers.getFirst().length, this::handleOutcome));
+    return appends.isEmpty() ? null : appends.getFirst();
+  }
+
+  /** Appends a batch of random payloads. Returns no record if the writer refuses it. */
+  public List<AppendHistory> appendBatch(List<Integer> payloadSizes) {
+    try {
+      return appendPayloads(
+          payloadSizes, buffers -> writer.appendBatch(buffers, this::handleOutcome));
+    } catch (RequestRefusedException e) {
+      // The client may not have learned of a raise of the feature level.
+      return List.of();
+    }
+  }
+
+  private List<AppendHistory> appendPayloads(
+      List<Integer> payloadSizes, ToLongFunction<List<byte[]>> append) {
+    List<byte[]> payloads = new ArrayList<>();
+    for (int sizeBytes : payloadSizes) {
+      payloads.add(
+          AppendHistory.createPayload(
+              log.getNextSequence(getEpoch()) + payloads.size(),
+              sizeBytes,
+              client.getProcess().getRandom()));
+    }
+    List<byte[]> buffers = payloads.stream().map(byte[]::clone).toList();
     long sequence;
     try {
-      sequence = writer.appendRecord(buffer, 0, buffer.length, this::handleOutcome);
+      sequence = append.applyAsLong(buffers);
     } catch (BackpressureException e) {
       lastRefusal = e;
       client.oracle.countPath(
           e instanceof StorageFullException
               ? RarePath.APPEND_STORAGE_FULL
               : RarePath.APPEND_BACKPRESSURE);
-      return null;
+      return List.of();
     } catch (AppendRejectedException e) {
-      return null;
+      return List.of();
     }
-    Arrays.fill(buffer, (byte) 0);
-    AppendHistory append = log.addAppend(getEpoch(), sequence, payload);
-    client.scheduler.writeTrace(client.getProcess(), "appends", append);
-    pendingAppends.add(append);
-    return append;
+    if (payloads.size() > 1
+        && client.oracle.getMaxFeatureLevel() < Release.RELEASE_040_FEATURE_LEVEL) {
+      client.scheduler.reportViolation(
+          Invariant.BATCH, "A batch was accepted below its feature level: " + this);
+    }
+    buffers.forEach(buffer -> Arrays.fill(buffer, (byte) 0));
+    List<AppendHistory> batch = log.addBatch(getEpoch(), sequence, payloads);
+    client.scheduler.writeTrace(
+        client.getProcess(), "appends", batch.getFirst(), "recordCount =", batch.size());
+    pendingAppends.addAll(batch);
+    return batch;
   }
 
   /** Checks that the wait succeeds exactly if every append accepted so far is acknowledged. */
@@ -156,7 +192,10 @@ public final class SimulatedWriter {
   }
 
   public Operation<Long> truncateLog(long startSequence) {
-    log.addTruncationRequest(getEpoch(), startSequence);
+    boolean isInsideBatch = log.isInsideBatch(startSequence);
+    if (!isInsideBatch) {
+      log.addTruncationRequest(getEpoch(), startSequence);
+    }
     return client.trackCall(
         "truncate " + this + " below " + startSequence,
         writer.truncateLog(startSequence),
@@ -165,7 +204,11 @@ public final class SimulatedWriter {
           log.proveStart(startSequence);
           return startSequence;
         },
-        this::isStopCause);
+        failure -> {
+          boolean isRefused = isInsideBatch && failure instanceof IllegalArgumentException;
+          client.oracle.countPathIf(isRefused, RarePath.TRUNCATION_INSIDE_BATCH_REFUSED);
+          return isRefused || isStopCause(failure);
+        });
   }
 
   /** Checks that the call fails if any finished operation has shown a later epoch. */
@@ -231,7 +274,14 @@ public final class SimulatedWriter {
   }
 
   private void handleOutcome(long sequence, @Nullable PuffinException failure) {
-    client.runCallback(() -> checkOutcome(sequence, failure));
+    client.runCallback(
+        () -> {
+          // The outcome of a batch is that of each of its records.
+          long recordSequence = sequence;
+          do {
+            checkOutcome(recordSequence++, failure);
+          } while (!pendingAppends.isEmpty() && !pendingAppends.getFirst().startsBatch());
+        });
     if (client.getBugs().drawOccurrence(ApplicationBugs.Bug.REENTRANT_CALLBACK)) {
       client.runCallback(this::callWriterFromCallback);
     }

@@ -24,9 +24,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -63,6 +65,52 @@ class RestoredWriterTest {
     reconnect.run();
 
     assertThat(checkHistory()).containsExactly("shared", "restored");
+  }
+
+  /** The payloads of the first row are those of the batch, but they were appended alone. */
+  @ParameterizedTest
+  @CsvSource({
+    "debit credit, false, false",
+    "debit other, true, false",
+    "debit, false, true",
+    "debit credit fee, true, true"
+  })
+  void batchIsRejectedIfTheOriginalHasWrittenOnlyPartOfIt(
+      String payloads, boolean isBatch, boolean hasSuccessor) {
+    openWriters(1);
+    copies.get(ORIGINAL).takeSnapshot();
+    if (isBatch) {
+      waitForValue(appendBatch(ORIGINAL, payloads.split(" ")));
+    } else {
+      List.of(payloads.split(" "))
+          .forEach(payload -> waitForValue(appendRecord(ORIGINAL, payload)));
+    }
+    if (hasSuccessor) {
+      waitForValue(startClient("successor", "a0").openWriter(LOG_NAME));
+    }
+    copies.get(RESTORED).restoreSnapshot(2, true);
+
+    CompletableFuture<Long> outcome =
+        writers
+            .get(RESTORED)
+            .appendBatch(List.of("debit".getBytes(UTF_8), "credit".getBytes(UTF_8)));
+
+    assertThatThrownBy(() -> waitForValue(outcome))
+        .hasCauseInstanceOf(AppendRejectedException.class);
+    assertThat(String.join(" ", checkHistory())).isEqualTo("shared " + payloads);
+  }
+
+  @Test
+  void batchInFlightAtTheSnapshotCommitsOnceForBothCopies() {
+    openWriters(1);
+    CompletableFuture<Long> originalOutcome = appendBatch(ORIGINAL, "debit", "credit");
+    CompletableFuture<Long> restoredOutcome = appendBatch(RESTORED, "debit", "credit");
+    copies.get(ORIGINAL).takeSnapshot();
+    waitForValue(appendRecord(ORIGINAL, "original"));
+    copies.get(RESTORED).restoreSnapshot(2, true);
+
+    assertThat(waitForValue(restoredOutcome)).isEqualTo(waitForValue(originalOutcome));
+    assertThat(checkHistory()).containsExactly("shared", "debit", "credit", "original");
   }
 
   @Test
@@ -267,6 +315,16 @@ class RestoredWriterTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void threeCopiesAtOnceWriteOneHistory(long seed) {
+    runThreeCopies(seed, /* maxBatchSize= */ 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void threeCopiesAtOnceSplitNoBatch(long seed) {
+    runThreeCopies(seed, /* maxBatchSize= */ 3);
+  }
+
+  private void runThreeCopies(long seed, int maxBatchSize) {
     openWriters(seed);
     RandomSource random = new RandomSource(seed);
     if (random.nextBoolean()) {
@@ -289,7 +347,12 @@ class RestoredWriterTest {
       } else if (action == 6) {
         ((WriterHandle) writers.get(copyIndex)).rollSegment(random.nextInt(2));
       } else {
-        appendRecord(copyIndex, "copy" + copyIndex + " step" + step);
+        String prefix = "copy" + copyIndex + " step" + step + " record";
+        appendBatch(
+            copyIndex,
+            IntStream.rangeClosed(0, step % maxBatchSize)
+                .mapToObj(index -> prefix + index)
+                .toArray(String[]::new));
       }
       cluster.runFor(Duration.ofNanos(random.drawNanos(0.05, 500)));
     }
@@ -321,6 +384,22 @@ class RestoredWriterTest {
       outcome = CompletableFuture.failedFuture(e);
     }
     appends.add(new Append(copyIndex, payload, outcome));
+    return outcome;
+  }
+
+  private CompletableFuture<Long> appendBatch(int copyIndex, String... payloads) {
+    if (payloads.length == 1) {
+      return appendRecord(copyIndex, payloads[0]);
+    }
+    CompletableFuture<Long> outcome =
+        writers
+            .get(copyIndex)
+            .appendBatch(Stream.of(payloads).map(payload -> payload.getBytes(UTF_8)).toList());
+    for (int index = 0; index < payloads.length; index++) {
+      int batchIndex = index;
+      CompletableFuture<Long> recordOutcome = outcome.thenApply(sequence -> sequence + batchIndex);
+      appends.add(new Append(copyIndex, payloads[index], recordOutcome));
+    }
     return outcome;
   }
 
@@ -369,10 +448,13 @@ class RestoredWriterTest {
   private List<String> readPayloads(String nodeId, long endSequence) {
     PuffinClient client = startClient("reader-" + nodeId, nodeId);
     List<String> payloads = new ArrayList<>();
+    int nextBatchIndex = 0;
     while (payloads.size() < endSequence) {
       for (LogRecord record :
           waitForValue(
               client.openReader(LOG_NAME).readRecords(payloads.size(), endSequence, 1 << 20))) {
+        assertThat(record.batchIndex()).as("%s", record).isEqualTo(nextBatchIndex);
+        nextBatchIndex = record.endsBatch() ? 0 : nextBatchIndex + 1;
         payloads.add(new String(record.payload(), UTF_8));
       }
     }

@@ -2,6 +2,7 @@ package io.puffinwal.storage.engine;
 
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.RecordTrailer;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.StoredLog;
@@ -129,8 +130,8 @@ final class FrameWriter implements LiveLogs {
     int base = LiveRowTable.getBase(handle);
     long committedCount = LiveRow.advanceCommit(page, base, frame.getCommitEnd(entry));
     if (page[base + LiveRow.MAX_TIMESTAMP] != LiveRow.NO_TIMESTAMPS) {
-      raiseTimestamp(
-          page, base, frame.getBuffer().getLong(frame.getRecordOffset(entry + 1) - Long.BYTES));
+      long lastWord = frame.getBuffer().getLong(frame.getRecordOffset(entry + 1) - Long.BYTES);
+      raiseTimestamp(page, base, RecordTrailer.getTimestampMillis(lastWord));
     }
     int remainingCount = frame.getRecordCount(entry);
     int offset = frame.getRecordOffset(entry);

@@ -24,12 +24,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: at every allocation, an accepted append without an outcome is in exactly one of
  * these places. Of the backlog, only the records below {@code returnedEnd} have ever been sent. No
  * application code runs under the lock.
+ *
+ * <p>R30: a batch is one append with several sequences. It always passes through the backlog.
  */
 public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   /** A log with more bytes in flight uses the bulk connections. */
@@ -75,10 +77,12 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   // Guarded by this.
   private final PendingAppendList backlog = new PendingAppendList();
   private long acceptedEnd;
+  private long acceptedCount;
   private long lastTimestampMillis;
   private long sentTimestampMillis;
   private long acceptedPayloadBytes;
   private int backlogCount;
+  private long backlogRecordCount;
   private long backlogPayloadBytes;
   private long returnedEnd;
   private long lastLocation;
@@ -93,6 +97,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** R28: the first sequence that waits for the nodes' time, or NO_HOLD. Guarded by this. */
   private long heldStart = NO_HOLD;
+
+  /** R30: whether the log's committed entry announces batches. Guarded by this. */
+  private boolean areBatchesPermitted;
 
   /** Only the event loop writes it, so the loop reads it without the lock. */
   private QueueListener listener = () -> {};
@@ -131,18 +138,45 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** Implements {@link LogWriter#appendRecord} for valid arguments. Thread-safe. */
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
-    return appendRecord(buffer, offset, length, PendingAppend.NOT_IMPORTED, callback);
+    return acceptAppend(1, buffer, offset, length, PendingAppend.NOT_IMPORTED, callback);
   }
 
-  /** Implements {@link LogWriter#importRecord} for a valid payload. Thread-safe. */
-  public void importRecord(byte[] payload, long timestampMillis, AppendCallback callback) {
+  /** Accepts a record or a batch, and returns its first sequence. Thread-safe. */
+  public long appendBody(AppendBody body, AppendCallback callback) {
+    return acceptAppend(
+        body.recordCount(),
+        body.bytes(),
+        0,
+        body.bytes().length,
+        PendingAppend.NOT_IMPORTED,
+        callback);
+  }
+
+  /** Like {@link #appendBody}, with the timestamp of {@link LogWriter#importRecord}. */
+  public void importBody(AppendBody body, long timestampMillis, AppendCallback callback) {
     long clusterMillis = context.clock().computeLatestMillis();
     if (timestampMillis > clusterMillis + MAX_IMPORT_LEAD_MILLIS) {
       throw new IllegalArgumentException(
           "Timestamp is beyond the cluster's time, and every later record would repeat it: log=%s timestampMillis=%d clusterTimeMillis=%d. Pass a past Unix time in milliseconds."
               .formatted(getName(), timestampMillis, clusterMillis));
     }
-    appendRecord(payload, 0, payload.length, Math.max(0, timestampMillis), callback);
+    acceptAppend(
+        body.recordCount(),
+        body.bytes(),
+        0,
+        body.bytes().length,
+        Math.max(0, timestampMillis),
+        callback);
+  }
+
+  /** R30: ends the wait of the batches, and of the appends behind them, for the log's entry. */
+  public void permitBatches() {
+    synchronized (this) {
+      areBatchesPermitted = true;
+    }
+    if (hasBacklog()) {
+      listener.handleQueueChange();
+    }
   }
 
   /**
@@ -180,7 +214,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
           long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - append.acceptedNanos);
           lastTimestampMillis =
               computeTimestamp(nowMillis - Math.max(0, ageMillis), append.importedMillis);
-          append.crc = computeCrcWithTimestamp(append, lastTimestampMillis);
+          append.crc =
+              AppendChecksums.replaceTimestamp(
+                  append.crc, append.timestampMillis, lastTimestampMillis);
           append.timestampMillis = lastTimestampMillis;
         }
       }
@@ -191,26 +227,36 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     }
   }
 
-  private long appendRecord(
-      byte[] buffer, int offset, int length, long importedMillis, AppendCallback callback) {
+  private long acceptAppend(
+      int recordCount,
+      byte[] buffer,
+      int offset,
+      int length,
+      long importedMillis,
+      AppendCallback callback) {
     long clockMillis = context.clock().findConfirmedMillis();
     CRC32C payloadCrc = new CRC32C();
     payloadCrc.update(buffer, offset, length);
     long sequence;
+    long appendCount;
     synchronized (this) {
       long timestampMillis = assignTimestamp(clockMillis, importedMillis);
-      int crc = finishCrc(payloadCrc, timestampMillis);
-      sequence = tryAddToFrame(buffer, offset, length, timestampMillis, crc, callback);
-      if (sequence < 0) {
-        sequence =
-            addToBacklog(buffer, offset, length, timestampMillis, importedMillis, crc, callback);
+      int crc = AppendChecksums.finishCrc(payloadCrc, timestampMillis);
+      if (recordCount > 1
+          || !tryAddToFrame(buffer, offset, length, timestampMillis, crc, callback)) {
+        addToBacklog(
+            recordCount, buffer, offset, length, timestampMillis, importedMillis, crc, callback);
       }
+      sequence = acceptedEnd;
+      acceptedEnd += recordCount;
+      appendCount = ++acceptedCount;
+      acceptedPayloadBytes += length;
       lastTimestampMillis = timestampMillis;
       commits.offerSample(sequence);
     }
     FlushTrigger trigger = context.trigger();
     trigger.handleAppend();
-    if (sequence + 1 - commits.getCommittedEnd() == maxInFlightCount) {
+    if (appendCount - commits.getCommittedCount() == maxInFlightCount) {
       trigger.handleFullWindow(maxInFlightCount);
     }
     return sequence;
@@ -299,9 +345,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** R13: commits the sent appends below {@code endSequence}, after the appender has closed. */
   public void commitAppends(long endSequence) {
-    if (endSequence > getSentEnd()) {
+    if (endSequence > getSentEnd() || isInsideBatch(endSequence)) {
       throw new IllegalStateException(
-          "Commit exceeds the sent records: log=%s endSequence=%d sentEnd=%d"
+          "Commit exceeds the sent records or splits a batch: log=%s endSequence=%d sentEnd=%d"
               .formatted(commits.getName(), endSequence, getSentEnd()));
     }
     while (commits.getCommittedEnd() < endSequence) {
@@ -311,11 +357,11 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   }
 
   /**
-   * R29: commits the first pending append if it has the length and checksum of {@code record}, the
-   * committed one at its sequence. The appender must be closed.
+   * R29: commits the first pending append if it matches {@code batch}, the records of the committed
+   * append at its sequence. The appender must be closed.
    */
-  public boolean commitIfEqual(LogRecord record) {
-    if (!createRecordMatcher().test(record)) {
+  public boolean commitIfEqual(List<LogRecord> batch) {
+    if (!createFingerprint().matches(batch)) {
       return false;
     }
     commitFirstAppend();
@@ -325,7 +371,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   private void commitFirstAppend() {
     PendingAppend append = removeFirstAppend();
-    commits.commitRecord(append.payloadBytes, append.callback);
+    commits.commitAppend(append.recordCount, append.bodyBytes, append.callback);
     ClusterView cluster = context.cluster();
     cluster
         .getCounters()
@@ -333,32 +379,30 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
         .recordResolvedAppend(append.acceptedNanos, cluster.getLoop().getNanoTime());
   }
 
-  /**
-   * R29: returns a test for the length and checksum of the first pending append, which retains
-   * neither that append nor this queue. The appender must be closed.
-   */
-  public synchronized Predicate<LogRecord> createRecordMatcher() {
+  /** R29: returns the fingerprint of the first pending append. The appender must be closed. */
+  public synchronized AppendFingerprint createFingerprint() {
     PendingAppend append = requireNonNull(backlog.getFirst());
-    int expectedBytes = append.payloadBytes;
-    int expectedCrc = append.crc;
-    return record -> {
-      CRC32C crc = new CRC32C();
-      crc.update(record.payload());
-      return record.payload().length == expectedBytes
-          && finishCrc(crc, record.timestampMillis()) == expectedCrc;
-    };
+    return new AppendFingerprint(
+        getName().toString(),
+        append.recordCount,
+        append.bodyBytes,
+        append.crc,
+        append.timestampMillis);
   }
 
   /**
-   * R29: returns true if {@code record} has the payload of the first pending append, whatever its
-   * timestamp. A clone may have corrected that. The appender must be closed.
+   * R30: returns true if {@code endSequence} splits a pending batch, so that only a clone can have
+   * written up to it. The appender must be closed.
    */
-  public synchronized boolean hasPayloadOf(LogRecord record) {
-    PendingAppend append = requireNonNull(backlog.getFirst());
-    CRC32C crc = new CRC32C();
-    crc.update(record.payload());
-    return record.payload().length == append.payloadBytes
-        && finishCrc(crc, append.timestampMillis) == append.crc;
+  public synchronized boolean isInsideBatch(long endSequence) {
+    for (PendingAppend append = backlog.getFirst();
+        append != null && append.sequence < endSequence;
+        append = append.next) {
+      if (endSequence < append.sequence + append.recordCount) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** R28: returns a lower bound of the timestamps of the backlog and of all later appends. */
@@ -484,15 +528,14 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     lastLocation = previousLocation;
     backlog.addFirst(append);
     backlogCount++;
-    backlogPayloadBytes += append.payloadBytes;
+    backlogRecordCount += append.recordCount;
+    backlogPayloadBytes += append.bodyBytes;
   }
 
   /** Returns false if the backlog's first record no longer matches its checksum. */
   synchronized boolean isFirstRecordIntact() {
     PendingAppend append = requireNonNull(backlog.getFirst());
-    CRC32C crc = new CRC32C();
-    crc.update(append.payload, 0, append.payloadBytes);
-    return append.crc == finishCrc(crc, append.timestampMillis);
+    return append.crc == AppendChecksums.computeCrc(append.body, append.timestampMillis);
   }
 
   /** Returns the sequence after the last record that has ever been in a frame. */
@@ -548,11 +591,12 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
         <= MAX_LIVE_BYTES) {
       return false;
     }
-    long windowEnd = commits.getCommittedEnd() + maxInFlightCount;
+    long freeSlotCount = countFreeSlots();
     for (PendingAppend append = backlog.getFirst();
-        append != null && append.sequence < windowEnd && byteCount <= MAX_LIVE_BYTES;
+        append != null && freeSlotCount > 0 && byteCount <= MAX_LIVE_BYTES;
         append = append.next) {
-      byteCount += append.payloadBytes;
+      freeSlotCount--;
+      byteCount += append.bodyBytes;
     }
     return byteCount > MAX_LIVE_BYTES;
   }
@@ -588,39 +632,33 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     backlog.removeFirst();
     sentTimestampMillis = Math.max(sentTimestampMillis, append.timestampMillis);
     backlogCount--;
-    backlogPayloadBytes -= append.payloadBytes;
+    backlogRecordCount -= append.recordCount;
+    backlogPayloadBytes -= append.bodyBytes;
     return append;
   }
 
-  /** Returns the end of the backlog's records that are within the window and the tail's limit. */
+  /**
+   * Returns the end of the backlog's appends that start below {@code maxEnd}, and are within the
+   * window and the tail's limit.
+   */
   private long findSendableEnd(long maxEnd) {
-    long windowEnd = Math.min(maxEnd, commits.getCommittedEnd() + maxInFlightCount);
+    long freeSlotCount = countFreeSlots();
     long byteCount = getInFlightBytes();
     for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {
-      byteCount += RECORD_OVERHEAD_BYTES + append.payloadBytes;
-      if (append.sequence >= windowEnd || byteCount > Limits.MAX_TAIL_BYTES) {
+      byteCount += RECORD_OVERHEAD_BYTES + append.bodyBytes;
+      if (append.sequence >= maxEnd
+          || freeSlotCount <= 0
+          || byteCount > Limits.MAX_TAIL_BYTES
+          || (append.recordCount > 1 && !areBatchesPermitted)) {
         return append.sequence;
       }
+      freeSlotCount--;
     }
     return acceptedEnd;
   }
 
-  private static int finishCrc(CRC32C crc, long timestampMillis) {
-    for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-      crc.update((int) (timestampMillis >>> shift));
-    }
-    return (int) crc.getValue();
-  }
-
-  /** A CRC is linear, so this reads no payload, and a corrupt one still fails its check. */
-  private static int computeCrcWithTimestamp(PendingAppend append, long timestampMillis) {
-    return append.crc
-        ^ finishCrc(new CRC32C(), append.timestampMillis)
-        ^ finishCrc(new CRC32C(), timestampMillis);
-  }
-
-  /** Returns the record's sequence, or -1 if it needs {@link #addToBacklog}. */
-  private long tryAddToFrame(
+  /** Returns false if the record needs {@link #addToBacklog}. */
+  private boolean tryAddToFrame(
       byte[] buffer,
       int offset,
       int length,
@@ -635,18 +673,18 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
         || countPendingAppends() >= maxInFlightCount
         || pendingBytes + length > MAX_LIVE_BYTES
         || !context.budget().tryReserve(memoryBytes, pendingBytes)) {
-      return -1;
+      return false;
     }
     if (!frames.tryAddRecord(
         this, acceptedEnd, buffer, offset, length, timestampMillis, crc, callback)) {
       context.budget().cancelReservation(memoryBytes);
-      return -1;
+      return false;
     }
-    acceptedPayloadBytes += length;
-    return acceptedEnd++;
+    return true;
   }
 
-  private long addToBacklog(
+  private void addToBacklog(
+      int recordCount,
       byte[] buffer,
       int offset,
       int length,
@@ -660,10 +698,12 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     int memoryBytes = length + MemoryBudget.OVERHEAD_BYTES_PER_APPEND;
     reserveCapacity(memoryBytes);
     try {
-      byte[] payload = Arrays.copyOfRange(buffer, offset, offset + length);
+      // The body of a batch is already a copy.
+      byte[] body = recordCount > 1 ? buffer : Arrays.copyOfRange(buffer, offset, offset + length);
       long nowNanos = context.cluster().getLoop().getNanoTime();
       PendingAppend append =
-          new PendingAppend(acceptedEnd, length, timestampMillis, crc, payload, callback, nowNanos);
+          new PendingAppend(
+              acceptedEnd, recordCount, length, timestampMillis, crc, body, callback, nowNanos);
       append.importedMillis = importedMillis;
       if (backlogCount == 0) {
         sentTimestampMillis = lastTimestampMillis;
@@ -676,9 +716,8 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     }
     directFrames = null;
     backlogCount++;
+    backlogRecordCount += recordCount;
     backlogPayloadBytes += length;
-    acceptedPayloadBytes += length;
-    return acceptedEnd++;
   }
 
   private void reserveCapacity(int memoryBytes) {
@@ -697,11 +736,16 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   }
 
   private long getFramedEnd() {
-    return acceptedEnd - backlogCount;
+    return acceptedEnd - backlogRecordCount;
   }
 
   private long countPendingAppends() {
-    return acceptedEnd - commits.getCommittedEnd();
+    return acceptedCount - commits.getCommittedCount();
+  }
+
+  /** Returns the number of further appends that the window admits to frames. */
+  private long countFreeSlots() {
+    return maxInFlightCount - (countPendingAppends() - backlogCount);
   }
 
   private long getPendingBytes() {

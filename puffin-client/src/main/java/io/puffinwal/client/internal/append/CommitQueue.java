@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class CommitQueue {
   private static final AtomicLongFieldUpdater<CommitQueue> COMMITTED_END =
       AtomicLongFieldUpdater.newUpdater(CommitQueue.class, "committedEnd");
+  private static final AtomicLongFieldUpdater<CommitQueue> COMMITTED_COUNT =
+      AtomicLongFieldUpdater.newUpdater(CommitQueue.class, "committedCount");
   private static final AtomicLongFieldUpdater<CommitQueue> RELEASED_PAYLOAD_BYTES =
       AtomicLongFieldUpdater.newUpdater(CommitQueue.class, "releasedPayloadBytes");
 
@@ -45,6 +47,7 @@ final class CommitQueue {
   private final Runnable observer;
 
   private volatile long committedEnd;
+  private volatile long committedCount;
   private volatile long releasedPayloadBytes;
 
   /** The append whose latency is being measured, unless it is committed. */
@@ -84,7 +87,12 @@ final class CommitQueue {
     return committedEnd;
   }
 
-  /** Returns the payload size of all appends that have had an outcome. Thread-safe. */
+  /** Returns the number of committed appends, of which a batch is one. Thread-safe. */
+  long getCommittedCount() {
+    return committedCount;
+  }
+
+  /** Returns the body size of all appends that have had an outcome. Thread-safe. */
   long getReleasedPayloadBytes() {
     return releasedPayloadBytes;
   }
@@ -121,15 +129,18 @@ final class CommitQueue {
   }
 
   /** Commits the oldest pending append. The caller then calls {@link #notifyObservers}. */
-  void commitRecord(int payloadBytes, AppendCallback callback) {
+  void commitAppend(int recordCount, int bodyBytes, AppendCallback callback) {
     long sequence = committedEnd;
     if (sequence == sampleSequence) {
       finishSample();
     }
-    COMMITTED_END.lazySet(this, sequence + 1);
+    COMMITTED_COUNT.lazySet(this, committedCount + 1);
+    COMMITTED_END.lazySet(this, sequence + recordCount);
     counters.add(Counters.Name.COMMITTED_APPENDS, 1);
-    counters.add(Counters.Name.COMMITTED_PAYLOAD_BYTES, payloadBytes);
-    reportOutcome(sequence, payloadBytes, callback, null);
+    counters.add(
+        Counters.Name.COMMITTED_PAYLOAD_BYTES,
+        bodyBytes - AppendBody.computeOverheadBytes(recordCount));
+    reportOutcome(sequence, bodyBytes, callback, null);
   }
 
   /** See {@link AppendQueue#waitForCommit}. */
@@ -166,7 +177,7 @@ final class CommitQueue {
       firstFailure = firstFailure == null ? failure : firstFailure;
       counters.add(areAbsent ? Counters.Name.REJECTED_APPENDS : Counters.Name.UNKNOWN_APPENDS, 1);
       appends.removeFirst();
-      reportOutcome(append.sequence, append.payloadBytes, append.callback, failure);
+      reportOutcome(append.sequence, append.bodyBytes, append.callback, failure);
     }
     while (waiters != null && !waiters.isEmpty()) {
       requireNonNull(waiters.pollFirst()).callback.accept(firstFailure);

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record is <em>pending</em> until it commits or returns to its log's queue. Its bytes stay in
  * the frame either way, so every transmission of a frame has the same entries.
+ *
+ * <p>R30: a batch counts as one record of this class, so no frame, entry or commit splits it.
  */
 final class Frame {
   /** The log that adds its next record. */
@@ -92,6 +94,10 @@ final class Frame {
   private CommitQueue[] queues = {};
   private AppendCallback[] callbacks = {};
   private RecordState[] states = {};
+
+  /** Null for a single record. */
+  private @Nullable PendingAppend[] batches = {};
+
   private long[] sequences = {};
   private long[] indexes = {};
   private long[] previousLocations = {};
@@ -145,6 +151,7 @@ final class Frame {
   void releaseBuffer() {
     Arrays.fill(queues, 0, recordCount, null);
     Arrays.fill(callbacks, 0, recordCount, null);
+    Arrays.fill(batches, 0, recordCount, null);
     truncations.clear();
     recordCount = 0;
     committedCount = 0;
@@ -170,6 +177,7 @@ final class Frame {
     queues = Arrays.copyOf(queues, maxRecordCount);
     callbacks = Arrays.copyOf(callbacks, maxRecordCount);
     states = Arrays.copyOf(states, maxRecordCount);
+    batches = Arrays.copyOf(batches, maxRecordCount);
     sequences = Arrays.copyOf(sequences, maxRecordCount);
     indexes = Arrays.copyOf(indexes, maxRecordCount);
     previousLocations = Arrays.copyOf(previousLocations, maxRecordCount);
@@ -236,7 +244,48 @@ final class Frame {
     view.putInt(offsets[count], storedBytes);
     view.putInt(offsets[count] + 4, crc ^ RecordBatch.hashIdentity(source.getSegmentHash(), index));
     view.put(payloadOffset, payload, offset, length);
-    offsets[count + 1] = payloadOffset + storedBytes;
+    registerRecord(
+        source, recordSequence, index, payloadOffset + storedBytes, callback, acceptedNanos);
+  }
+
+  /** Copies a record or a batch of the backlog into the frame. Allocates nothing. */
+  void addAppend(Source source, PendingAppend append) {
+    if (append.recordCount == 1) {
+      addRecord(
+          source,
+          append.sequence,
+          append.body,
+          0,
+          append.bodyBytes,
+          append.timestampMillis,
+          append.crc,
+          append.callback,
+          append.acceptedNanos);
+      return;
+    }
+    int offset = offsets[recordCount];
+    long index = append.sequence - source.getSegmentStart();
+    view.put(offset, append.body);
+    AppendBody.finishRecords(view, offset, append, source.getSegmentHash(), index);
+    batches[recordCount] = append;
+    registerRecord(
+        source,
+        append.sequence,
+        index,
+        offset + append.bodyBytes,
+        append.callback,
+        append.acceptedNanos);
+  }
+
+  private void registerRecord(
+      Source source,
+      long recordSequence,
+      long index,
+      int endOffset,
+      AppendCallback callback,
+      long acceptedNanos) {
+    int count = recordCount;
+    offsets[count + 1] = endOffset;
     queues[count] = source.getCommits();
     callbacks[count] = callback;
     acceptedNanosByRecord[count] = acceptedNanos;
@@ -296,7 +345,7 @@ final class Frame {
           slots[first],
           indexes[first] - uncommittedCounts[first],
           indexes[first],
-          end - first,
+          (int) (getEndIndex(end - 1) - indexes[first]),
           offsets[end] - offsets[first]);
     }
     for (Truncation truncation : truncations) {
@@ -352,7 +401,12 @@ final class Frame {
         states[index] = RecordState.COMMITTED;
         hasUnreportedLatency[index] = true;
         committedCount++;
-        queue.commitRecord(getPayloadBytes(index), callbacks[index]);
+        PendingAppend batch = batches[index];
+        if (batch == null) {
+          queue.commitAppend(1, getPayloadBytes(index), callbacks[index]);
+        } else {
+          queue.commitAppend(batch.recordCount, batch.bodyBytes, batch.callback);
+        }
       }
       queue.notifyObservers();
     }
@@ -396,7 +450,7 @@ final class Frame {
       end = findRunEnd(first);
       if (states[end - 1] == RecordState.COMMITTED) {
         states[end - 1] = RecordState.FINISHED;
-        announcer.accept(slots[first], indexes[end - 1] + 1);
+        announcer.accept(slots[first], getEndIndex(end - 1));
       }
     }
   }
@@ -407,6 +461,14 @@ final class Frame {
    * @param keepsPayload false if the record is never sent again
    */
   void returnRecord(int index, Source queue, boolean keepsPayload) {
+    PendingAppend batch = batches[index];
+    queue.addReturned(
+        batch == null ? copyRecord(index, queue, keepsPayload) : batch, previousLocations[index]);
+    states[index] = RecordState.FINISHED;
+    returnedCount++;
+  }
+
+  private PendingAppend copyRecord(int index, Source queue, boolean keepsPayload) {
     int length = getPayloadBytes(index);
     byte[] payload = keepsPayload ? new byte[length] : NO_PAYLOAD;
     view.get(offsets[index] + RecordBatch.RECORD_HEADER_BYTES, payload);
@@ -414,18 +476,21 @@ final class Frame {
         view.getInt(offsets[index] + 4)
             ^ RecordBatch.hashIdentity(queue.getSegmentHash(), indexes[index]);
     long timestampMillis = view.getLong(offsets[index + 1] - Long.BYTES);
-    queue.addReturned(
-        new PendingAppend(
-            sequences[index],
-            length,
-            timestampMillis,
-            crc,
-            payload,
-            callbacks[index],
-            acceptedNanosByRecord[index]),
-        previousLocations[index]);
-    states[index] = RecordState.FINISHED;
-    returnedCount++;
+    return new PendingAppend(
+        sequences[index],
+        1,
+        length,
+        timestampMillis,
+        crc,
+        payload,
+        callbacks[index],
+        acceptedNanosByRecord[index]);
+  }
+
+  /** Returns the segment's index after a record or a batch. */
+  private long getEndIndex(int index) {
+    PendingAppend batch = batches[index];
+    return indexes[index] + (batch == null ? 1 : batch.recordCount);
   }
 
   private int getPayloadBytes(int index) {

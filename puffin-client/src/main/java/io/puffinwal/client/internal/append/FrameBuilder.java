@@ -80,7 +80,7 @@ final class FrameBuilder {
     int count = tryAddRecords(source, first, endSequence);
     while (count == 0) {
       int capacityBytes = computeNextCapacity(frameBytes, getOpenFrameCapacity());
-      addEmptyFrame(Math.max(capacityBytes, first.payloadBytes + Frame.OVERHEAD_BYTES));
+      addEmptyFrame(Math.max(capacityBytes, first.bodyBytes + Frame.OVERHEAD_BYTES));
       count = tryAddRecords(source, first, endSequence);
     }
     return count;
@@ -107,20 +107,11 @@ final class FrameBuilder {
     for (PendingAppend append = first;
         append != null && append.sequence < endSequence;
         append = append.next) {
-      Frame frame = findFrame(append.payloadBytes);
+      Frame frame = findFrame(append.bodyBytes);
       if (frame == null) {
         break;
       }
-      frame.addRecord(
-          source,
-          append.sequence,
-          append.payload,
-          0,
-          append.payloadBytes,
-          append.timestampMillis,
-          append.crc,
-          append.callback,
-          append.acceptedNanos);
+      frame.addAppend(source, append);
       count++;
     }
     return count;

@@ -3,12 +3,16 @@ package io.puffinwal.client.internal.append;
 import io.puffinwal.client.AppendCallback;
 import org.jspecify.annotations.Nullable;
 
-/** An accepted append whose payload is on the heap: not sent yet, or returned from its frame. */
+/**
+ * An accepted append whose {@link AppendBody} is on the heap: a record that is not in a frame, or a
+ * batch.
+ */
 final class PendingAppend {
   static final long NOT_IMPORTED = Long.MIN_VALUE;
 
   final long sequence;
-  final int payloadBytes;
+  final int recordCount;
+  final int bodyBytes;
 
   /** Changes only when a held append is released. */
   long timestampMillis;
@@ -16,11 +20,11 @@ final class PendingAppend {
   /** The timestamp that {@code importRecord} has requested, or {@link #NOT_IMPORTED}. */
   long importedMillis = NOT_IMPORTED;
 
-  /** The CRC32C of the application's payload and the timestamp. The payload is read only once. */
+  /** The CRC32C of the body and the timestamp. The application's payload is read only once. */
   int crc;
 
   /** Empty if the record is never sent again. */
-  final byte[] payload;
+  final byte[] body;
 
   final AppendCallback callback;
 
@@ -31,17 +35,19 @@ final class PendingAppend {
 
   PendingAppend(
       long sequence,
-      int payloadBytes,
+      int recordCount,
+      int bodyBytes,
       long timestampMillis,
       int crc,
-      byte[] payload,
+      byte[] body,
       AppendCallback callback,
       long acceptedNanos) {
     this.sequence = sequence;
-    this.payloadBytes = payloadBytes;
+    this.recordCount = recordCount;
+    this.bodyBytes = bodyBytes;
     this.timestampMillis = timestampMillis;
     this.crc = crc;
-    this.payload = payload;
+    this.body = body;
     this.callback = callback;
     this.acceptedNanos = acceptedNanos;
   }

@@ -19,6 +19,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,13 +59,34 @@ final class QueuedWriter implements LogWriter {
   }
 
   @Override
+  public CompletableFuture<Long> appendBatch(List<byte[]> payloads) {
+    return AppendFuture.appendBatch(this, payloads);
+  }
+
+  @Override
+  public long appendBatch(List<byte[]> payloads, AppendCallback callback) {
+    Objects.requireNonNull(callback);
+    checkOutcomeCount();
+    return writer.appendBatch(payloads, new QueuedOutcome(callback));
+  }
+
+  @Override
   public CompletableFuture<Long> importRecord(byte[] payload, long timestampMillis) {
+    return queueImport(() -> writer.importRecord(payload, timestampMillis));
+  }
+
+  @Override
+  public CompletableFuture<Long> importBatch(List<byte[]> payloads, long timestampMillis) {
+    return queueImport(() -> writer.importBatch(payloads, timestampMillis));
+  }
+
+  private CompletableFuture<Long> queueImport(Supplier<CompletableFuture<Long>> startImport) {
     checkOutcomeCount();
     AppendFuture future = new AppendFuture();
     QueuedOutcome outcome = new QueuedOutcome(future);
     var unused =
-        writer
-            .importRecord(payload, timestampMillis)
+        startImport
+            .get()
             .whenComplete(
                 (sequence, failure) ->
                     outcome.handleOutcome(
@@ -80,8 +103,17 @@ final class QueuedWriter implements LogWriter {
 
   @Override
   public long appendRecordBlocking(byte[] payload, Duration timeout) {
+    return runBlockingAppend(() -> writer.appendRecordBlocking(payload, timeout));
+  }
+
+  @Override
+  public long appendBatchBlocking(List<byte[]> payloads, Duration timeout) {
+    return runBlockingAppend(() -> writer.appendBatchBlocking(payloads, timeout));
+  }
+
+  private long runBlockingAppend(LongSupplier append) {
     try {
-      return writer.appendRecordBlocking(payload, timeout);
+      return append.getAsLong();
     } catch (AppendPendingException e) {
       throw new AppendPendingException(
           e.getLogName(),
@@ -130,6 +162,11 @@ final class QueuedWriter implements LogWriter {
   @Override
   public CompletableFuture<Void> waitForCapacity(int payloadBytes) {
     return queue.wrapWait(writer.waitForCapacity(payloadBytes));
+  }
+
+  @Override
+  public CompletableFuture<Void> waitForBatchCapacity(List<byte[]> payloads) {
+    return queue.wrapWait(writer.waitForBatchCapacity(payloads));
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,17 @@ public final class AppendFuture extends ClientFuture<Long> implements AppendCall
     AppendFuture future = new AppendFuture();
     try {
       writer.appendRecord(payload, 0, payload.length, future);
+    } catch (AppendRejectedException e) {
+      future.completeExceptionally(e);
+    }
+    return future;
+  }
+
+  /** Implements {@link LogWriter#appendBatch(List)} with the overload that takes a callback. */
+  public static CompletableFuture<Long> appendBatch(LogWriter writer, List<byte[]> payloads) {
+    AppendFuture future = new AppendFuture();
+    try {
+      writer.appendBatch(payloads, future);
     } catch (AppendRejectedException e) {
       future.completeExceptionally(e);
     }

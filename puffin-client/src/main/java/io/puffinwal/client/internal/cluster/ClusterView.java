@@ -195,7 +195,7 @@ public final class ClusterView implements ChannelListener {
     return sampleOffset;
   }
 
-  /** Returns the latest known state. Valid only after {@link #runWhenReady}. */
+  /** Returns the latest known state. Valid only after {@link #runWhenReady}. Thread-safe. */
   public ClusterState getState() {
     return requireNonNull(state);
   }

@@ -4,6 +4,7 @@ import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.CallDispatcher;
@@ -12,6 +13,7 @@ import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
+import io.puffinwal.client.internal.reader.BatchAssembler;
 import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.client.internal.reader.RecordPositions;
@@ -112,12 +114,17 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
 
   @Override
   public CompletableFuture<Void> commitPages(List<LogPage> pages) {
-    List<LogPage> ownPages = List.copyOf(pages);
-    for (LogPage page : ownPages) {
+    List<LogPage> ownPages = new ArrayList<>(pages.size());
+    for (LogPage page : pages) {
       if (!page.logName().startsWith(info.logPrefix())) {
         throw new IllegalArgumentException(
             "Page is outside the consumer's prefix: logName=%s logPrefix=%s"
                 .formatted(page.logName(), info.logPrefix()));
+      }
+      // R30: the next instance would otherwise start inside a batch.
+      List<LogRecord> records = BatchAssembler.selectWholeBatches(page.records());
+      if (!records.isEmpty()) {
+        ownPages.add(new LogPage(page.logName(), records));
       }
     }
 

@@ -19,6 +19,7 @@ import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.client.internal.quorum.SubscriptionTable;
 import io.puffinwal.client.internal.reader.UnknownAppendTable.UnknownAppend;
+import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.RecordBatch;
@@ -48,6 +49,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the queries and page reads of one event loop, with bounded concurrency. Not thread-safe. */
 public final class ReadService {
@@ -106,11 +108,11 @@ public final class ReadService {
 
   /** R29: makes {@link #resolveAppend} compare the log's record at {@code sequence}. */
   public void recordUnknownAppend(
-      LogName name, long epoch, long sequence, Predicate<LogRecord> isOwnRecord) {
+      LogName name, long epoch, long sequence, Predicate<List<LogRecord>> isOwnBatch) {
     shared
         .unknownAppends()
         .addAppend(
-            new SharedReadState.LogEpoch(name, epoch), new UnknownAppend(sequence, isOwnRecord));
+            new SharedReadState.LogEpoch(name, epoch), new UnknownAppend(sequence, isOwnBatch));
   }
 
   /** R13. */
@@ -293,17 +295,58 @@ public final class ReadService {
         view -> future.complete(view.getRange()));
   }
 
-  /** Reads a prefix of the committed records in the range from {@code start} to {@code end}. */
+  /** Implements {@link io.puffinwal.client.LogReader#readRecords} for valid arguments. */
   public void readRecords(
       LogName name, long start, long end, int maxBytes, CompletableFuture<List<LogRecord>> future) {
-    readRecords(
-        startOperation("readRecords", name, future),
+    Scope scope = startOperation("readRecords", name, future);
+    readPage(
+        scope,
         name,
         start,
         end,
         maxBytes,
+        new BatchAssembler(),
+        page -> {
+          scope.end();
+          future.complete(page);
+        });
+  }
+
+  /**
+   * Reads the committed record at {@code sequence} without the rest of its batch. Passes null if
+   * the log does not have it. Leaves {@code scope} running.
+   */
+  public void findRecord(
+      Scope scope, LogName name, long sequence, Consumer<@Nullable LogRecord> onRecord) {
+    Scope read = createRetainedReadScope(scope, () -> onRecord.accept(null), scope::fail);
+    readRange(
+        read,
+        name,
+        sequence,
+        sequence + 1,
+        1,
         createDiscardBackoff(),
-        future);
+        records -> {
+          read.end();
+          onRecord.accept(records.isEmpty() ? null : records.get(0));
+        });
+  }
+
+  /** Returns a child of {@code scope} for a read of a record that may have been discarded. */
+  private static Scope createRetainedReadScope(
+      Scope scope, Runnable onDiscarded, Consumer<PuffinException> onFailure) {
+    Scope read =
+        scope.createChild(
+            failure -> {
+              if (failure instanceof TruncatedException
+                  || failure instanceof LogNotFoundException) {
+                onDiscarded.run();
+              } else {
+                onFailure.accept(failure);
+              }
+            });
+    scope.addEndListener(read::end);
+    return read;
   }
 
   /** Finds the log's segments and tail. The query holds a permit only until it has a result. */
@@ -394,31 +437,65 @@ public final class ReadService {
     List<LogRecord> records = new ArrayList<>(batch.count());
     batch.copyRecords(
         segment.getId(name).getTimestampBytes(),
-        (index, payload, timestampMillis) ->
+        (index, payload, timestampMillis, batchIndex, batchSize) ->
             records.add(
                 new LogRecord(
                     segment.startSequence() + index,
                     segment.epoch(),
                     payload,
                     timestampMillis,
-                    historyNumber)));
+                    historyNumber,
+                    batchIndex,
+                    batchSize)));
     cluster.getCounters().add(Counters.Name.READ_RECORDS, records.size());
     return Collections.unmodifiableList(records);
   }
 
-  private void readRecords(
+  /** R30: reads a range, and then the rest of its first batch if that does not end in it. */
+  private void readPage(
+      Scope scope,
+      LogName name,
+      long start,
+      long end,
+      int maxBytes,
+      BatchAssembler assembler,
+      Consumer<List<LogRecord>> onPage) {
+    readRange(
+        scope,
+        name,
+        start,
+        end,
+        maxBytes,
+        createDiscardBackoff(),
+        records -> {
+          List<LogRecord> page = assembler.addRecords(records);
+          if (page.isEmpty() && !records.isEmpty()) {
+            readPage(
+                scope,
+                name,
+                start + records.size(),
+                assembler.getBatchEnd(),
+                Limits.MAX_READ_BYTES,
+                assembler,
+                onPage);
+          } else {
+            onPage.accept(page);
+          }
+        });
+  }
+
+  /**
+   * Reads a prefix of the committed records from {@code start} to {@code end}, which may end inside
+   * a batch.
+   */
+  private void readRange(
       Scope scope,
       LogName name,
       long start,
       long end,
       int maxBytes,
       Backoff backoff,
-      CompletableFuture<List<LogRecord>> future) {
-    Consumer<List<LogRecord>> onRecords =
-        records -> {
-          scope.end();
-          future.complete(records);
-        };
+      Consumer<List<LogRecord>> onRecords) {
     queryLog(
         scope,
         name,
@@ -436,7 +513,7 @@ public final class ReadService {
                 () ->
                     backoff.scheduleRetry(
                         cluster.getLoop(),
-                        () -> readRecords(scope, name, start, end, maxBytes, backoff, future));
+                        () -> readRange(scope, name, start, end, maxBytes, backoff, onRecords));
             Segment segment = view.entry().findSegment(start);
             if (segment == null) {
               retry.run();
@@ -526,24 +603,24 @@ public final class ReadService {
   private void compareAppend(
       Scope scope, LogName name, UnknownAppend append, Runnable onNoClone, Runnable onClone) {
     Scope read =
-        scope.createChild(
+        createRetainedReadScope(
+            scope,
+            onNoClone,
             failure -> {
-              if (failure instanceof TruncatedException
-                  || failure instanceof LogNotFoundException
-                  || failure instanceof RequestRefusedException) {
+              if (failure instanceof RequestRefusedException) {
                 onNoClone.run();
               } else {
                 scope.fail(failure);
               }
             });
-    scope.addEndListener(read::end);
-    CompletableFuture<List<LogRecord>> page = new CompletableFuture<>();
-    var unused =
-        page.thenAccept(
-            records ->
-                (records.stream().allMatch(append.isOwnRecord()) ? onNoClone : onClone).run());
-    readRecords(
-        read, name, append.sequence(), append.sequence() + 1, 1, createDiscardBackoff(), page);
+    readPage(
+        read,
+        name,
+        append.sequence(),
+        append.sequence() + 1,
+        1,
+        new BatchAssembler(),
+        batch -> (batch.isEmpty() || append.isOwnBatch().test(batch) ? onNoClone : onClone).run());
   }
 
   private static RequestRefusedException createCloneException(

@@ -43,6 +43,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   private final Flow.Subscriber<? super List<LogRecord>> subscriber;
   private final Scope scope = new Scope(this::signalEnd);
   private final ArrayDeque<ReadyPage> readyPages = new ArrayDeque<>();
+  private final BatchAssembler assembler = new BatchAssembler();
   private final PagePrefetcher prefetcher;
   private @Nullable TailFollower follower;
   private final @Nullable RetainedSubscriber retainedSubscriber;
@@ -51,7 +52,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   private boolean isSubscribed;
   private boolean isEndSignalled;
 
-  /** The sequence after the last record in {@link #readyPages} or delivered. */
+  /** The sequence after the last received record. */
   private long nextSequence;
 
   private long endSequence;
@@ -247,7 +248,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
       refreshView();
     } else {
       // The truncation point does not say where the held records start, so the consumer finds that.
-      fail(new TruncatedException(name.toString(), nextSequence, nextSequence + 1));
+      fail(new TruncatedException(name.toString(), getUnreadSequence(), nextSequence + 1));
     }
   }
 
@@ -323,7 +324,10 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
       if (!retainedSubscriber.hasSpace()) {
         return null;
       }
-      demand.incrementAndGet();
+      // The demand of a push that completed no batch is still unused.
+      if (assembler.getHeldCount() == 0 || demand.get() == 0) {
+        demand.incrementAndGet();
+      }
     }
     PageCharge charge = new PageCharge(service);
     boolean isDeliveredAtOnce = !isDeferred() && demand.get() > readyPages.size();
@@ -337,7 +341,20 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     if (!records.isEmpty()) {
       position = RecordPositions.getEndPosition(records);
     }
-    readyPages.add(new ReadyPage(records, charge));
+    List<LogRecord> page = assembler.addRecords(records);
+    // R30: a batch is committed as a unit, so the rest of it exists even beyond the requested
+    // range.
+    endSequence = Math.max(endSequence, assembler.getBatchEnd());
+    if (page.isEmpty()) {
+      charge.release();
+    } else {
+      readyPages.add(new ReadyPage(page, charge));
+    }
+  }
+
+  /** Returns the first sequence that is in no page yet. */
+  private long getUnreadSequence() {
+    return nextSequence - assembler.getHeldCount();
   }
 
   /** Delivers what the subscriber has asked for, then fetches further records. */
@@ -384,12 +401,13 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
 
   private void deliverPages() {
     while (!scope.isEnded() && !isCancelled && demand.get() > 0) {
-      if (readyPages.isEmpty() && !prefetcher.tryMovePage()) {
+      ReadyPage page = readyPages.pollFirst();
+      if (page != null) {
+        demand.decrementAndGet();
+        callSubscriber(() -> deliverPage(page.records, page.charge));
+      } else if (!prefetcher.tryMovePage()) {
         return;
       }
-      demand.decrementAndGet();
-      ReadyPage page = readyPages.removeFirst();
-      callSubscriber(() -> deliverPage(page.records, page.charge));
     }
   }
 
@@ -434,7 +452,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     if (failIfRecordIsLost(result)) {
       return;
     }
-    long sequence = nextSequence < endSequence ? nextSequence : Long.MAX_VALUE;
+    long sequence = nextSequence < endSequence ? getUnreadSequence() : Long.MAX_VALUE;
     PuffinException failure =
         result.findReadFailure(
             name,

@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.reader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.internal.reader.SharedReadState.LogEpoch;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Another record at its sequence proves that a clone has used the epoch. Thread-safe.
  */
 public final class UnknownAppendTable {
-  /** {@code isOwnRecord} compares a record's length and checksum with those of the append. */
-  record UnknownAppend(long sequence, Predicate<LogRecord> isOwnRecord) {}
+  /** {@code isOwnBatch} compares the records of one append of the log with this append. */
+  record UnknownAppend(long sequence, Predicate<List<LogRecord>> isOwnBatch) {}
 
   /** About 4 MB of heap. */
   private static final int MAX_WRITER_COUNT = 16_384;

@@ -5,6 +5,7 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.internal.append.AppendQueue;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.reader.BatchAssembler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -83,9 +84,9 @@ final class AppendComparison {
       return Outcome.UNDECIDED;
     }
     // A page lies within one segment, so all its records have the same epoch.
-    for (LogRecord record : records) {
-      if (!queue.commitIfEqual(record)) {
-        return queue.hasPayloadOf(record) ? Outcome.AMBIGUOUS : Outcome.DIFFERENT;
+    for (List<LogRecord> batch : BatchAssembler.splitBatches(records)) {
+      if (!queue.commitIfEqual(batch)) {
+        return queue.createFingerprint().hasBodyOf(batch) ? Outcome.AMBIGUOUS : Outcome.DIFFERENT;
       }
     }
     return Outcome.EQUAL;

@@ -8,14 +8,16 @@ import io.puffinwal.client.AppendPendingException;
 import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.append.AppendBody;
 import io.puffinwal.client.internal.append.AppendQueue;
 import io.puffinwal.client.internal.cluster.AppendFuture;
-import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntFunction;
 
 /**
  * The blocking appends of one writer. Each caller offers its own record, so no timeout or interrupt
@@ -25,24 +27,29 @@ final class BlockingAppender {
   private final LogWriter writer;
   private final WriterContext context;
   private final AppendQueue queue;
+  private final IntFunction<CompletableFuture<Void>> startCapacityWait;
 
   /** Orders the callers. A monitor would pin a virtual thread during its wait. */
   private final ReentrantLock callerLock = new ReentrantLock(/* fair= */ true);
 
-  BlockingAppender(LogWriter writer, WriterContext context, AppendQueue queue) {
+  BlockingAppender(
+      LogWriter writer,
+      WriterContext context,
+      AppendQueue queue,
+      IntFunction<CompletableFuture<Void>> startCapacityWait) {
+    this.startCapacityWait = startCapacityWait;
     this.writer = writer;
     this.context = context;
     this.queue = queue;
   }
 
-  /** Implements {@link LogWriter#appendRecordBlocking} for a valid {@code payload}. */
-  long appendRecord(byte[] payload, Duration timeout) {
-    ApplicationCalls.checkNotIoThread("appendRecordBlocking", "appendRecord");
+  /** Implements {@link LogWriter#appendRecordBlocking} for a record or a batch. */
+  long appendBody(AppendBody body, Duration timeout) {
     long deadlineNanos = System.nanoTime() + Math.max(0, NANOSECONDS.convert(timeout));
     AppendFuture outcome = new AppendFuture();
     long sequence = -1;
     try {
-      sequence = offerRecord(payload, outcome, deadlineNanos);
+      sequence = offerRecord(body, outcome, deadlineNanos);
       return outcome.waitForIoThread(deadlineNanos - System.nanoTime());
     } catch (ExecutionException e) {
       throw (PuffinException) requireNonNull(e.getCause());
@@ -62,7 +69,7 @@ final class BlockingAppender {
   }
 
   /** Returns the accepted record's sequence. If it throws, the record was not accepted. */
-  private long offerRecord(byte[] payload, AppendFuture outcome, long deadlineNanos)
+  private long offerRecord(AppendBody body, AppendFuture outcome, long deadlineNanos)
       throws InterruptedException, TimeoutException, ExecutionException {
     if (!callerLock.tryLock(deadlineNanos - System.nanoTime(), NANOSECONDS)) {
       throw new TimeoutException();
@@ -70,11 +77,11 @@ final class BlockingAppender {
     try {
       while (true) {
         try {
-          return context.memoryWaiters().requiresTicket(payload.length) && !queue.isStopped()
-              ? offerRecordAfterOtherLogs(payload, outcome, deadlineNanos)
-              : queue.appendRecord(payload, 0, payload.length, outcome);
+          return context.memoryWaiters().requiresTicket(body.bytes().length) && !queue.isStopped()
+              ? offerRecordAfterOtherLogs(body, outcome, deadlineNanos)
+              : queue.appendBody(body, outcome);
         } catch (BackpressureException e) {
-          waitForCapacity(payload.length, deadlineNanos);
+          waitForCapacity(body.bytes().length, deadlineNanos);
         }
       }
     } finally {
@@ -82,10 +89,10 @@ final class BlockingAppender {
     }
   }
 
-  private void waitForCapacity(int payloadBytes, long deadlineNanos)
+  private void waitForCapacity(int bodyBytes, long deadlineNanos)
       throws InterruptedException, TimeoutException, ExecutionException {
     checkDeadline(deadlineNanos);
-    var capacity = (ClientFuture<Void>) writer.waitForCapacity(payloadBytes);
+    var capacity = (ClientFuture<Void>) startCapacityWait.apply(bodyBytes);
     try {
       capacity.waitForIoThread(deadlineNanos - System.nanoTime());
     } finally {
@@ -95,12 +102,12 @@ final class BlockingAppender {
   }
 
   /** Waits only for memory, so that a log that is full or stalled delays no other log. */
-  private long offerRecordAfterOtherLogs(byte[] payload, AppendFuture outcome, long deadlineNanos)
+  private long offerRecordAfterOtherLogs(AppendBody body, AppendFuture outcome, long deadlineNanos)
       throws InterruptedException, TimeoutException, ExecutionException {
-    try (var ticket = context.memoryWaiters().createTicket(queue, payload.length)) {
+    try (var ticket = context.memoryWaiters().createTicket(queue, body.bytes().length)) {
       ticket.getAdmission().waitForIoThread(deadlineNanos - System.nanoTime());
       checkDeadline(deadlineNanos);
-      return queue.appendRecord(payload, 0, payload.length, outcome);
+      return queue.appendBody(body, outcome);
     }
   }
 

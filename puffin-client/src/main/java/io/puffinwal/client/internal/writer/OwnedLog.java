@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.FencedException;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.append.AppendQueue;
 import io.puffinwal.client.internal.append.OpenSegment;
@@ -139,6 +140,9 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
             log.entry().truncationPoint(),
             this::releaseClosedSegments,
             this::truncateClosedSegments);
+    if (log.entry().hasBatches()) {
+      queue.permitBatches();
+    }
     appender = startAppender();
     if (releases != null || log.entry().segments().size() > 1) {
       scheduleCleanup();
@@ -342,8 +346,20 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     return metadataLog.hasCloneEntry(donor);
   }
 
-  /** R14. */
-  void truncateLog(long sequence, CompletableFuture<Void> future) {
+  /** R30: commits an entry that announces batches, unless the log has one. They wait for it. */
+  void enableBatches() {
+    if (!metadataLog.getCommittedEntry().hasBatches()) {
+      metadataLog.updateEntry(entry -> entry.withHasBatches(true), queue::permitBatches);
+      recoverIfNeeded();
+    }
+  }
+
+  /**
+   * R14.
+   *
+   * @param isBoundary true if {@code sequence} is known not to be inside a batch
+   */
+  void truncateLog(long sequence, boolean isBoundary, CompletableFuture<Void> future) {
     if (stopCause != null) {
       future.completeExceptionally(stopCause);
     } else if (sequence <= truncations.getCommittedPoint()
@@ -351,9 +367,40 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
       future.complete(null);
     } else {
       Scope operation = startOperation("truncateLog", future::completeExceptionally);
-      truncations.truncateBelow(sequence, operation, () -> completeOperation(operation, future));
-      recoverIfNeeded();
+      if (isBoundary
+          || sequence <= truncations.getCommittedPoint()
+          || !metadataLog.getCommittedEntry().hasBatches()) {
+        startTruncation(sequence, operation, future);
+      } else {
+        context
+            .reads()
+            .findRecord(
+                operation, name, sequence, record -> truncateAtRecord(record, operation, future));
+      }
     }
+  }
+
+  /** R30. {@code record} is null if it is already truncated, so only the ownership is checked. */
+  private void truncateAtRecord(
+      @Nullable LogRecord record, Scope operation, CompletableFuture<Void> future) {
+    if (stopCause != null) {
+      operation.fail(stopCause);
+    } else if (record == null || record.batchIndex() == 0) {
+      startTruncation(record == null ? 0 : record.sequence(), operation, future);
+    } else {
+      long batchStart = record.sequence() - record.batchIndex();
+      operation.end();
+      future.completeExceptionally(
+          new IllegalArgumentException(
+              "Truncation point is inside a batch: log=%s startSequenceInclusive=%d. Nothing was truncated. Pass the batch's start, %d, or its end, %d."
+                  .formatted(
+                      name, record.sequence(), batchStart, batchStart + record.batchSize())));
+    }
+  }
+
+  private void startTruncation(long sequence, Scope operation, CompletableFuture<Void> future) {
+    truncations.truncateBelow(sequence, operation, () -> completeOperation(operation, future));
+    recoverIfNeeded();
   }
 
   /** R14. The handle has stopped accepting appends at {@code endSequence}. */
@@ -392,9 +439,7 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
       return;
     }
 
-    Scope operation = startOperation("verifyOwnership", future::completeExceptionally);
-    truncations.truncateBelow(0, operation, () -> completeOperation(operation, future));
-    recoverIfNeeded();
+    startTruncation(0, startOperation("verifyOwnership", future::completeExceptionally), future);
   }
 
   /** Stops the writer if its metadata log has promised a later epoch. */
@@ -537,7 +582,9 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
               EpochHistory.Range range = view.entry().findFinalRange(epoch);
               hasClone |=
                   metadataLog.hasCloneSegment(view.entry())
-                      || (range != null && range.endSequence() > queue.getSentEnd());
+                      || (range != null
+                          && (range.endSequence() > queue.getSentEnd()
+                              || queue.isInsideBatch(range.endSequence())));
               if (epoch < view.entry().history().oldestResolvableEpoch()) {
                 finishTermination(/* areAbsent= */ false);
               } else if (isSuspended || hasClone) {
@@ -627,7 +674,8 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     } else if (!areAbsent && hasPendingAppends()) {
       context
           .reads()
-          .recordUnknownAppend(name, epoch, queue.getCommittedEnd(), queue.createRecordMatcher());
+          .recordUnknownAppend(
+              name, epoch, queue.getCommittedEnd(), queue.createFingerprint()::matches);
     }
     queue.failAppends(epoch, requireNonNull(stopCause), areAbsent);
     onTerminated.accept(this);

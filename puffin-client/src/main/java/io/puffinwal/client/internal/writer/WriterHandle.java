@@ -10,16 +10,20 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.RecordIterator;
+import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
+import io.puffinwal.client.internal.append.AppendBody;
 import io.puffinwal.client.internal.append.AppendQueue;
 import io.puffinwal.client.internal.cluster.AppendFuture;
+import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.OutcomeBacklog;
 import io.puffinwal.client.internal.reader.LogView;
 import io.puffinwal.client.internal.reader.ReplayIterator;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.time.Duration;
 import java.util.List;
@@ -45,11 +49,14 @@ public final class WriterHandle implements LogWriter {
   private final MetadataEntry openedEntry;
   private final BlockingAppender blockingAppender;
 
+  /** R30: whether a batch has passed the check of the feature level, which is never lowered. */
+  private volatile boolean hasEnabledBatches;
+
   WriterHandle(WriterContext context, OwnedLog log, LogName name, MetadataEntry entry) {
     this.context = context;
     this.log = log;
     queue = log.getQueue();
-    blockingAppender = new BlockingAppender(this, context, queue);
+    blockingAppender = new BlockingAppender(this, context, queue, this::waitForBodyCapacity);
     this.name = name.toString();
     openedEntry = entry;
     epoch = entry.epoch();
@@ -129,11 +136,65 @@ public final class WriterHandle implements LogWriter {
   }
 
   @Override
+  public CompletableFuture<Long> appendBatch(List<byte[]> payloads) {
+    return AppendFuture.appendBatch(this, payloads);
+  }
+
+  @Override
+  public long appendBatch(List<byte[]> payloads, AppendCallback callback) {
+    requireNonNull(callback);
+    try {
+      return queue.appendBody(prepareBatch(payloads), callback);
+    } catch (BackpressureException e) {
+      context.scheduler().getBudget().countRefusal();
+      throw e;
+    }
+  }
+
+  @Override
+  public long appendBatchBlocking(List<byte[]> payloads, Duration timeout) {
+    ApplicationCalls.checkNotIoThread("appendBatchBlocking", "appendBatch");
+    return blockingAppender.appendBody(prepareBatch(payloads), timeout);
+  }
+
+  /** Validates and encodes a batch. The first one also makes the log's entry announce batches. */
+  private AppendBody prepareBatch(List<byte[]> payloads) {
+    AppendBody body = AppendBody.encodeBatch(name, payloads);
+    if (!hasEnabledBatches) {
+      checkFeatureLevel();
+      if (body.recordCount() > 1) {
+        context.dispatcher().tryExecute(log::enableBatches);
+        hasEnabledBatches = true;
+      }
+    }
+    return body;
+  }
+
+  private void checkFeatureLevel() {
+    int featureLevel = context.cluster().getState().featureLevel();
+    if (featureLevel < Release.RELEASE_040_FEATURE_LEVEL) {
+      context.dispatcher().tryExecute(context.cluster()::suspectStaleState);
+      throw new RequestRefusedException(
+          "Batches need a higher feature level: log=%s featureLevel=%d requiredLevel=%d. Upgrade all nodes and clients, then run 'puffin cluster raise-level'."
+              .formatted(name, featureLevel, Release.RELEASE_040_FEATURE_LEVEL));
+    }
+  }
+
+  @Override
   public CompletableFuture<Long> importRecord(byte[] payload, long timestampMillis) {
     checkPayloadBytes(payload.length);
+    return importBody(AppendBody.ofRecord(payload), timestampMillis);
+  }
+
+  @Override
+  public CompletableFuture<Long> importBatch(List<byte[]> payloads, long timestampMillis) {
+    return importBody(prepareBatch(payloads), timestampMillis);
+  }
+
+  private CompletableFuture<Long> importBody(AppendBody body, long timestampMillis) {
     AppendFuture future = new AppendFuture();
     try {
-      queue.importRecord(payload, timestampMillis, future);
+      queue.importBody(body, timestampMillis, future);
     } catch (AppendRejectedException e) {
       future.completeExceptionally(e);
     } catch (BackpressureException e) {
@@ -146,7 +207,8 @@ public final class WriterHandle implements LogWriter {
   @Override
   public long appendRecordBlocking(byte[] payload, Duration timeout) {
     checkPayloadBytes(payload.length);
-    return blockingAppender.appendRecord(payload, timeout);
+    ApplicationCalls.checkNotIoThread("appendRecordBlocking", "appendRecord");
+    return blockingAppender.appendBody(AppendBody.ofRecord(payload), timeout);
   }
 
   @Override
@@ -157,13 +219,22 @@ public final class WriterHandle implements LogWriter {
   @Override
   public CompletableFuture<Void> waitForCapacity(int payloadBytes) {
     checkPayloadBytes(payloadBytes);
-    if (queue.hasCapacity(payloadBytes)) {
+    return waitForBodyCapacity(payloadBytes);
+  }
+
+  @Override
+  public CompletableFuture<Void> waitForBatchCapacity(List<byte[]> payloads) {
+    return waitForBodyCapacity(AppendBody.computeBodyBytes(name, payloads));
+  }
+
+  private CompletableFuture<Void> waitForBodyCapacity(int bodyBytes) {
+    if (queue.hasCapacity(bodyBytes)) {
       CompletableFuture<Void> completed = new ClientFuture<>();
       completed.complete(null);
       return completed;
     }
     return submitWait(
-        future -> queue.waitForCapacity(payloadBytes, future),
+        future -> queue.waitForCapacity(bodyBytes, future),
         (future, cause) -> future.complete(null));
   }
 
@@ -237,7 +308,15 @@ public final class WriterHandle implements LogWriter {
           "Truncation point must be from 0 to the committed end: log=%s startSequenceInclusive=%d committedEndSequence=%d"
               .formatted(name, startSequenceInclusive, committedEnd));
     }
-    return context.dispatcher().submit(future -> log.truncateLog(startSequenceInclusive, future));
+    return context
+        .dispatcher()
+        .submit(
+            future ->
+                log.truncateLog(
+                    startSequenceInclusive,
+                    /* isBoundary= */ startSequenceInclusive == committedEnd
+                        || startSequenceInclusive == settledEndSequence,
+                    future));
   }
 
   @Override

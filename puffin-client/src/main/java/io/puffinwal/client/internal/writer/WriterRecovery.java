@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.writer;
 
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.client.internal.append.AppendQueue;
@@ -10,6 +11,7 @@ import io.puffinwal.client.internal.quorum.AppendCall;
 import io.puffinwal.client.internal.quorum.QuorumBackoff;
 import io.puffinwal.client.internal.quorum.SegmentRecovery;
 import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
+import io.puffinwal.client.internal.reader.BatchAssembler;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
@@ -189,7 +191,8 @@ final class WriterRecovery {
         committedCount == 0 ? Position.ZERO : new Position(segment.epoch(), committedCount),
         marker -> {
           long endSequence = segment.startSequence() + marker.end();
-          if (endSequence > (segment.isClosed() ? segment.endSequence() : queue.getSentEnd())) {
+          if (endSequence > (segment.isClosed() ? segment.endSequence() : queue.getSentEnd())
+              || queue.isInsideBatch(endSequence)) {
             onClone.run();
           } else if (segment.getTruncationPoint(marker.truncationIndex())
               > truncations.getRequestedPoint()) {
@@ -205,7 +208,11 @@ final class WriterRecovery {
                         ? entry
                         : replaceSegment(entry, segment, marker, maxTimestampMillis);
             compareTail(
-                attempt, segment, marker.end(), () -> onRecovered.accept(change, reservedEnd));
+                attempt,
+                segment,
+                marker.end(),
+                new BatchAssembler(),
+                () -> onRecovered.accept(change, reservedEnd));
           }
         },
         promise -> {
@@ -218,18 +225,19 @@ final class WriterRecovery {
    * Reads on the control connections, because a node at its connection limit would evict one of
    * them for a further connection.
    */
-  private void compareTail(Scope attempt, Segment segment, long endIndex, Runnable onEqual) {
+  private void compareTail(
+      Scope attempt, Segment segment, long endIndex, BatchAssembler assembler, Runnable onEqual) {
     if (attempt.isEnded()) {
       return;
     }
     QuorumLogId id = segment.getId(queue.getName());
-    long startIndex = queue.getCommittedEnd() - segment.startSequence();
+    long startIndex = queue.getCommittedEnd() + assembler.getHeldCount() - segment.startSequence();
     if (startIndex >= endIndex) {
       attempt.end();
       onEqual.run();
       return;
     }
-    Runnable compareRest = () -> compareTail(attempt, segment, endIndex, onEqual);
+    Runnable compareRest = () -> compareTail(attempt, segment, endIndex, assembler, onEqual);
     NodeChannel channel =
         cluster.getControlRoute(id.partition()).findResponsiveChannel(readCount++);
     if (channel == null) {
@@ -250,16 +258,22 @@ final class WriterRecovery {
             // A successor may have truncated the records.
             lease.checkFencing();
             backoff.scheduleRetry(cluster.getLoop(), compareRest);
-          } else if (context
-              .reads()
-              .convertRecords(id.name(), metadataLog.getCommittedEntry(), segment, batch)
-              .stream()
-              .allMatch(queue::commitIfEqual)) {
+          } else if (commitEqualBatches(
+              assembler.addRecords(
+                  context
+                      .reads()
+                      .convertRecords(
+                          id.name(), metadataLog.getCommittedEntry(), segment, batch)))) {
             compareRest.run();
           } else {
             onClone.run();
           }
         });
+  }
+
+  /** Returns false at the first batch that differs from the first pending append. */
+  private boolean commitEqualBatches(List<LogRecord> page) {
+    return BatchAssembler.splitBatches(page).stream().allMatch(queue::commitIfEqual);
   }
 
   /**

@@ -28,19 +28,19 @@ final class CommitQueueTest {
     queue.offerSample(1);
     assertThat(getLatencyMillis(true)).isEqualTo(30);
 
-    queue.commitRecord(0, NO_CALLBACK);
+    queue.commitAppend(1, 0, NO_CALLBACK);
     loop.runFor(Duration.ofMillis(5));
     assertThat(getLatencyMillis(true)).isEqualTo(30);
     // The second append is no sample, but has waited at least since the first one committed.
     loop.runFor(Duration.ofMillis(45));
     assertThat(getLatencyMillis(true)).isEqualTo(50);
 
-    queue.commitRecord(0, NO_CALLBACK);
+    queue.commitAppend(1, 0, NO_CALLBACK);
     loop.runFor(Duration.ofSeconds(10));
     assertThat(getLatencyMillis(false)).isZero();
     queue.offerSample(2);
     loop.runFor(Duration.ofMillis(2));
-    queue.commitRecord(0, NO_CALLBACK);
+    queue.commitAppend(1, 0, NO_CALLBACK);
     assertThat(getLatencyMillis(false)).isEqualTo(2);
   }
 
@@ -52,7 +52,7 @@ final class CommitQueueTest {
   @Test
   void completesWaitersByTheirOwnEndSequenceInAnyRegistrationOrder() {
     PendingAppendList unsent = new PendingAppendList();
-    unsent.addLast(new PendingAppend(2, 0, 0, 0, new byte[0], NO_CALLBACK, 0));
+    unsent.addLast(new PendingAppend(2, 1, 0, 0, 0, new byte[0], NO_CALLBACK, 0));
     List<String> outcomes = new ArrayList<>();
     for (int endSequence : new int[] {3, 1, 2}) {
       queue.waitForCommit(
@@ -60,8 +60,8 @@ final class CommitQueueTest {
           failure -> outcomes.add(endSequence + (failure == null ? " committed" : " failed")));
     }
 
-    queue.commitRecord(0, NO_CALLBACK);
-    queue.commitRecord(0, NO_CALLBACK);
+    queue.commitAppend(1, 0, NO_CALLBACK);
+    queue.commitAppend(1, 0, NO_CALLBACK);
     queue.notifyObservers();
     assertThat(outcomes).containsExactly("1 committed", "2 committed");
 

@@ -1,0 +1,75 @@
+# Atomic batches
+
+Topic: protocol. Date: 2027-01-10. Result: A batch is one append for the writer and ordinary records for the node. No position ends inside one, so settling needs no new rule.
+
+## Problem
+
+A transfer is a debit and a credit. With bursts of 50 transfers and default settings, 6 of 10 `SIGKILL`s of a writer left a debit without its credit, because
+a burst spans frames and a takeover settles any prefix. Without a crash, the limit of 4,096 pending appends refused a credit after its debit had been accepted. No guarantee was violated, but
+the README's first example invited this. A test ledger needed 46 lines to frame its transfers, and every reader of its logs needed the same decoder.
+
+## Design (R30)
+
+**The writer.** The queue and the frames already moved *appends*, each with one sequence. An append now has a record count. A batch is encoded once on the caller's thread, and is then one
+element of the backlog, one element of a frame, one slot of the window and one callback. Retries, rolls, the hold for the clock and the failure of pending appends needed no new case.
+
+**The node** masks one bit of a timestamp, in two places. It does not know about batches otherwise.
+
+**The reader** holds back the records after the last batch end, in one class that all streams, single reads and R29's comparison share.
+
+### Safety argument
+
+Call an index a *boundary* if it is not between two records of one batch. Every position's end and every commit end is a boundary, by induction over the ways in which one is set:
+
+| Path | The new end is |
+|---|---|
+| A frame's entry (R4) | The end of an append, because a frame holds whole appends. A node accepts or refuses an entry as a whole |
+| A restart | The end of an entry. A large entry has several chunks, but all are in one group commit, and a torn one is discarded |
+| A commit or a skip (R5, R6) | The writer's committed end, which moves by whole appends, or the end of an entry |
+| A marker, a relay, a join, R25's and R29's recovery | Another replica's position. The copy of a tail may take several reads, but the position moves only once it is complete |
+| Repair (R19) | Another replica's commit position. Copying the missing records moves no position |
+| A roll (R11) | The writer's committed end |
+| A truncation (R14) | A point that the writer has checked |
+
+The settled end, an epoch's range and a closed segment's end are such positions, so P3 and P4 apply to a batch as they do to a record. A batch with its headers is at most 2 MiB and 20,000 bytes,
+so it fits in the 4 MiB of an uncommitted tail. Because a batch commits as a unit, a reader that has one of its records may read the others without another query.
+
+Clones (R29) can write different batches at the same sequences. The comparison therefore covers a whole append: record count, length and checksum. A recovered end inside a pending batch proves a clone.
+
+## Options
+
+Only the chosen options were built. The others were rejected on paper, for the reasons given.
+
+### Where a record states its batch
+
+| Option | Result |
+|---|---|
+| One stored record that takes several sequences | Atomic by construction, but an index would no longer be a sequence minus the segment's start. Cursors, truncation, repair, archives and the export rely on that |
+| Begin and commit markers, and readers that skip aborted batches, as in Kafka | Torn batches would stay in the log and use sequences. Every reader and the export would need the rule |
+| A bit of the record's length | The storage engine, the frame decoder and the duplicate check read that length, and the checksum does not cover it |
+| A new trailer for all records, in a new range of segment ordinals | Single records would grow, and a writer would have to roll after the raise of the feature level |
+| Index and size in the upper bits of the timestamp | Release 0.3.1 accepted any imported time, so only the sign bit is certainly unused |
+| **The sign bit of the timestamp announces four more bytes: index and size** | Chosen. A single record keeps its bytes, the checksum covers the fields, and an open segment can take batches |
+
+One bit for "the batch continues" would have been enough for pages. The index also lets a truncation check the record that it *keeps*, so it never depends on a record that an operator
+wants to discard because it is lost. The size lets a reader request exactly the rest.
+
+### Where pages become whole
+
+| Option | Result |
+|---|---|
+| The node ends each response at a boundary | It would have to parse and extend reads, and a replica may lack the middle of a batch. The prefetcher's guessed page starts would still be inside batches |
+| Each page fetch completes its last batch | Memory stays within the permits, but parallel fetches read a large batch several times, and pushes need a second mechanism |
+| **The stream holds back an incomplete batch** | Chosen. Its cost is up to one batch per stream outside the read-ahead budget. Charging it could deadlock: all streams would hold parts, and none could read its rest |
+
+A range that ends inside a batch is extended, because cutting it back could return an empty page for a range that is not empty. A read that starts inside a batch returns the rest. Refusing it would break
+`log read --from`, the search by time and every program that stores its position after each record. A consumer's commit of a shortened page is rounded down for the same reason, not refused.
+
+### How a truncation finds a boundary
+
+| Option | Result |
+|---|---|
+| Remember the boundaries in the writer | It needs memory per retained batch, and knows nothing of earlier epochs |
+| Always read the record at the point | After every takeover, logs without batches would pay a query and a read per truncation, and could not be truncated while that segment is unavailable |
+| Let the nodes refuse | The open segment's nodes do not store the earlier segments |
+| **A flag in the metadata entry, committed before the log's first batch is sent; only such logs read** | Chosen. It costs one metadata write in a log's lifetime. A truncation at the committed end or the settled end needs no read |
