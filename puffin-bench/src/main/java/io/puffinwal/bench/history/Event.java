@@ -34,6 +34,15 @@ public sealed interface Event {
   /** The writer of {@code epoch} may append sequences below {@code end}. */
   record AppendIntent(long epoch, long end) implements Event {}
 
+  /** The writer of {@code epoch} may append this range as one atomic batch. */
+  record BatchIntent(long epoch, long start, long end) implements Event {}
+
+  /** The writer did not accept the batch of an earlier {@link BatchIntent}. */
+  record BatchRefused(long epoch, long start, long end) implements Event {}
+
+  /** The writer of {@code epoch} refused to truncate at {@code start}, as inside a batch. */
+  record TruncationRefused(long epoch, long start) implements Event {}
+
   /** A range of appends had one outcome. The entry's start time is that of the last append. */
   record Appended(long epoch, long start, long end, Outcome outcome) implements Event {}
 

@@ -16,6 +16,8 @@ public enum Rule {
   EPOCH,
   /** Appends complete in order, with consecutive sequences. */
   APPEND_ORDER,
+  /** A batch is committed, read and truncated as a unit. */
+  BATCH,
   /** A tail query or a read reflects every commit that was observed before it began. */
   TAIL,
   /** Only the owner's truncations and deletions remove records, and they are permanent. */

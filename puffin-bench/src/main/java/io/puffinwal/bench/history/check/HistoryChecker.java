@@ -49,6 +49,7 @@ public final class HistoryChecker {
       violations.addAll(FencingChecker.findViolations(logEntries, clockErrorMicros));
       violations.addAll(RetentionChecker.findViolations(logEntries, clockErrorMicros));
       violations.addAll(TimestampChecker.findViolations(logEntries));
+      violations.addAll(BatchChecker.findViolations(logEntries));
       violations.addAll(FinalReadChecker.findViolations(logEntries));
       for (ConsumerOpened consumer : consumers) {
         if (logEntries.getFirst().log().startsWith(consumer.logPrefix())) {

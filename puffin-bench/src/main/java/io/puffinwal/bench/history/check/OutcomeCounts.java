@@ -1,6 +1,8 @@
 package io.puffinwal.bench.history.check;
 
 import io.puffinwal.bench.history.Event.Appended;
+import io.puffinwal.bench.history.Event.BatchIntent;
+import io.puffinwal.bench.history.Event.BatchRefused;
 import io.puffinwal.bench.history.Event.CallbackThrew;
 import io.puffinwal.bench.history.Event.Consumed;
 import io.puffinwal.bench.history.Event.ConsumerOpened;
@@ -19,6 +21,7 @@ import io.puffinwal.bench.history.Event.SequenceFound;
 import io.puffinwal.bench.history.Event.TailQueried;
 import io.puffinwal.bench.history.Event.TimestampRead;
 import io.puffinwal.bench.history.Event.Truncated;
+import io.puffinwal.bench.history.Event.TruncationRefused;
 import io.puffinwal.bench.history.Event.TruncationReported;
 import io.puffinwal.bench.history.Event.Unresolved;
 import io.puffinwal.bench.history.HistoryEntry;
@@ -87,6 +90,9 @@ final class OutcomeCounts {
       case Consumed consumed -> addCount("consumer.read", consumed.end() - consumed.start());
       case CursorCommitted _ -> addCount("consumer.commit", 1);
       case CursorQueried _ -> addCount("consumer.query", 1);
+      case BatchIntent _ -> addCount("batch.offered", 1);
+      case BatchRefused _ -> addCount("batch.refused", 1);
+      case TruncationRefused _ -> addCount("batch.truncationRefused", 1);
       case Fenced _ -> addCount("fenced", 1);
       case CallbackThrew _ -> addCount("callbackThrew", 1);
       case TailQueried _ -> addCount("tailQuery", 1);

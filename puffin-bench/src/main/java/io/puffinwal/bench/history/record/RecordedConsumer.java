@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /**
  * Blocking operations on one instance of a consumer that write their results to the history. Not
@@ -55,6 +54,7 @@ final class RecordedConsumer implements AutoCloseable {
             .orElse(List.of());
     Map<String, List<LogRecord>> recordsByLog = new HashMap<>();
     for (LogPage page : pages) {
+      logs.getLog(page.logName()).verifyPageEnd(page.records());
       recordsByLog.computeIfAbsent(page.logName(), _ -> new ArrayList<>()).addAll(page.records());
     }
     recordsByLog.forEach((logName, records) -> writeRanges(logs.getLog(logName), records));
@@ -63,9 +63,13 @@ final class RecordedConsumer implements AutoCloseable {
 
   /** Starts a commit whose result is not recorded. The future has the new cursor of each log. */
   CompletableFuture<Map<String, Long>> startCommit(List<LogPage> pages) {
-    Map<String, Long> cursors =
-        pages.stream()
-            .collect(Collectors.toMap(LogPage::logName, LogPage::getEndSequence, Math::max));
+    Map<String, Long> cursors = new HashMap<>();
+    for (LogPage page : pages) {
+      // Of a prefix that ends inside a batch, only the preceding batches count.
+      page.records().stream()
+          .filter(LogRecord::endsBatch)
+          .forEach(record -> cursors.merge(page.logName(), record.sequence() + 1, Math::max));
+    }
     cursors.forEach(
         (log, sequence) -> logs.history().writeEvent(log, new Event.CursorIntent(name, sequence)));
     return consumer.commitPages(pages).thenApply(_ -> cursors);

@@ -22,6 +22,7 @@ import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -187,6 +188,12 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
     byte[] expectedPayload = Payloads.createPayload(name, record.epoch(), record.sequence());
     if (!Arrays.equals(record.payload(), expectedPayload)) {
       writeAnomaly(Rule.P1, "Received bytes that were never appended as " + record);
+    }
+  }
+
+  void verifyPageEnd(List<LogRecord> page) {
+    if (!page.isEmpty() && !page.getLast().endsBatch()) {
+      writeAnomaly(Rule.BATCH, "A page ends inside a batch, with " + page.getLast());
     }
   }
 

@@ -66,6 +66,7 @@ final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoClosea
       return;
     }
     records.forEach(this::verifyRecord);
+    log.verifyPageEnd(records);
     if (HistoryWriter.getTimeMicros() - lastWriteMicros > MAX_RUN_MICROS) {
       writeRun();
     }
@@ -144,7 +145,9 @@ final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoClosea
   }
 
   private void verifyRecord(LogRecord record) {
-    if (record.sequence() != nextSequence || record.sequence() >= requestedEnd) {
+    // A read continues beyond its end only to the end of a batch.
+    if (record.sequence() != nextSequence
+        || (record.sequence() >= requestedEnd && (lastRecord == null || lastRecord.endsBatch()))) {
       log.writeAnomaly(
           Rule.P2,
           "Received %s: expectedSequence=%d requestedEnd=%d"

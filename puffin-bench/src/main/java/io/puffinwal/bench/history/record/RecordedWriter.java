@@ -10,7 +10,10 @@ import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.RequestRefusedException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -74,22 +77,23 @@ final class RecordedWriter implements AutoCloseable {
     return nextSequence;
   }
 
-  /** Offers {@code recordCount} appends, and does not wait for their outcomes. */
-  void appendBurst(int recordCount) {
+  /**
+   * Offers {@code recordCount} records, and does not wait for their outcomes.
+   *
+   * @param isBatch whether they are one batch, unless the cluster's feature level refuses that
+   */
+  void appendBurst(int recordCount, boolean isBatch) {
     long burstEnd = nextSequence + recordCount;
     if (burstEnd > intentEnd) {
       intentEnd = burstEnd + INTENT_RECORD_COUNT;
       log.writeEvent(new Event.AppendIntent(epoch, intentEnd));
     }
     long startMicros = HistoryWriter.getTimeMicros();
-    AppendCallback callback =
-        (sequence, failure) -> {
-          handleOutcome(sequence, failure, startMicros, burstEnd);
-          if (callbackCount.getAndIncrement() % THROWING_CALLBACK_INTERVAL == 0) {
-            log.throwApplicationFailure();
-          }
-        };
+    AppendCallback callback = createCallback(1, startMicros, burstEnd);
     try {
+      if (isBatch) {
+        offerBatch(recordCount, createCallback(recordCount, startMicros, burstEnd));
+      }
       for (; nextSequence < burstEnd; nextSequence++) {
         byte[] payload = Payloads.createPayload(log.name(), epoch, nextSequence);
         long sequence = writer.appendRecord(payload, 0, payload.length, callback);
@@ -103,6 +107,38 @@ final class RecordedWriter implements AutoCloseable {
         stopped = true;
       }
     }
+  }
+
+  private void offerBatch(int recordCount, AppendCallback callback) {
+    long start = nextSequence;
+    long end = start + recordCount;
+    List<byte[]> payloads =
+        LongStream.range(start, end)
+            .mapToObj(sequence -> Payloads.createPayload(log.name(), epoch, sequence))
+            .toList();
+    log.writeEvent(new Event.BatchIntent(epoch, start, end));
+    try {
+      long sequence = writer.appendBatch(payloads, callback);
+      nextSequence = end;
+      if (sequence != start) {
+        writeOrderAnomaly("Accepted", sequence, start);
+      }
+    } catch (RequestRefusedException _) {
+      // The feature level is too low, so the caller appends single records.
+    } finally {
+      if (nextSequence == start) {
+        log.writeEvent(new Event.BatchRefused(epoch, start, end));
+      }
+    }
+  }
+
+  private AppendCallback createCallback(int recordCount, long startMicros, long burstEnd) {
+    return (sequence, failure) -> {
+      handleOutcome(sequence, recordCount, failure, startMicros, burstEnd);
+      if (callbackCount.getAndIncrement() % THROWING_CALLBACK_INTERVAL == 0) {
+        log.throwApplicationFailure();
+      }
+    };
   }
 
   /** Waits until at most {@code pendingCount} appends lack an outcome, and records each timeout. */
@@ -159,12 +195,28 @@ final class RecordedWriter implements AutoCloseable {
     Event truncated = new Event.Truncated(epoch, start, deletion);
     log.recordOperation(
         deletion ? "delete" : "truncate",
-        () -> operation.get().thenApply(_ -> truncated),
+        () ->
+            operation
+                .get()
+                .handle(
+                    (_, failure) ->
+                        switch (failure instanceof CompletionException
+                            ? failure.getCause()
+                            : failure) {
+                          case null -> truncated;
+                          case IllegalArgumentException _ ->
+                              new Event.TruncationRefused(epoch, start);
+                          case Throwable cause -> throw new CompletionException(cause);
+                        }),
         event -> event);
   }
 
   private synchronized void handleOutcome(
-      long sequence, @Nullable PuffinException failure, long startMicros, long burstEnd) {
+      long sequence,
+      int recordCount,
+      @Nullable PuffinException failure,
+      long startMicros,
+      long burstEnd) {
     Outcome outcome =
         switch (failure) {
           case null -> Outcome.COMMITTED;
@@ -180,7 +232,7 @@ final class RecordedWriter implements AutoCloseable {
     }
     runOutcome = outcome;
     runStartMicros = startMicros;
-    completedEnd = sequence + 1;
+    completedEnd = sequence + recordCount;
     if (completedEnd == burstEnd) {
       writeRun();
     }

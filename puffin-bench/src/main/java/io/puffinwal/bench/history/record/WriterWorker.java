@@ -96,13 +96,17 @@ final class WriterWorker {
     while (!writer.isStopped()
         && System.nanoTime() < deadlineNanos
         && writer.getNextSequence() < maxEnd) {
-      writer.appendBurst(1 + random.nextInt(MAX_BURST_RECORDS));
+      appendBurst(writer);
       if (!permanent && drawOneIn(TRUNCATION_INTERVAL_BURSTS)) {
         writer.truncateLog(drawOneIn(4) ? 0 : random.nextInt(MAX_RETAINED_RECORDS));
       }
       writer.waitForOutcomes(MAX_PENDING_RECORDS);
       TimeUnit.MICROSECONDS.sleep(drawExponential(meanBurstIntervalMicros));
     }
+  }
+
+  private void appendBurst(RecordedWriter writer) {
+    writer.appendBurst(1 + random.nextInt(MAX_BURST_RECORDS), /* isBatch= */ drawOneIn(3));
   }
 
   private void releaseLog(
@@ -112,7 +116,7 @@ final class WriterWorker {
       // A dormant writer that wakes long after a takeover must still be fenced.
       Thread.sleep(random.nextLong(MAX_IDLE_MS));
     }
-    writer.appendBurst(1 + random.nextInt(MAX_BURST_RECORDS));
+    appendBurst(writer);
     switch (random.nextInt(6)) {
       case 0 -> {
         if (!permanent) {
@@ -122,7 +126,7 @@ final class WriterWorker {
       case 1 -> {
         // A takeover races the burst, and the fenced writer then tries to append and truncate.
         log.openWriter().ifPresent(LogWriter::close);
-        writer.appendBurst(1 + random.nextInt(MAX_BURST_RECORDS));
+        appendBurst(writer);
         if (!permanent) {
           writer.truncateLog(0);
         }

@@ -259,6 +259,38 @@ class HistoryCheckerTest {
         new Event.SequenceFound(201, 12, 20));
   }
 
+  @ParameterizedTest
+  @MethodSource("generateBatchViolations")
+  void detectsSplitBatch(Event event) {
+    Stream.of(
+            new Event.BatchIntent(1, 1, 5),
+            new Event.BatchIntent(1, 6, 10),
+            new Event.TruncationRefused(3, 7),
+            // The first was never accepted, and the second is absent.
+            new Event.BatchIntent(1, 11, 13),
+            new Event.BatchRefused(1, 11, 13),
+            new Event.BatchIntent(1, 14, 16),
+            new RecordsRead(3, 12, 15, RANGE))
+        .forEach(valid -> history.add(createEntry(READER, 100, valid)));
+    assertThat(checkHistory().passed()).isTrue();
+
+    history.add(createEntry(READER, 100, event));
+
+    assertViolated(Rule.BATCH);
+  }
+
+  static Stream<Event> generateBatchViolations() {
+    return Stream.of(
+        new Event.BatchIntent(1, 10, 14),
+        new RecordsRead(1, 0, 9, RANGE),
+        new TailQueried(0, 7),
+        new Truncated(3, 2, false),
+        new Event.TruncationRefused(3, 6),
+        new Event.Consumed("feed", 0, 1, 2, 10),
+        new Event.CursorQueried("feed", 8),
+        new Event.SequenceFound(1, 8, 20));
+  }
+
   @Test
   void detectsMissingFinalRead() {
     history.removeIf(entry -> entry.event().equals(new FinalReadCompleted(4)));
