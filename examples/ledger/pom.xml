@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>puffin-example-ledger</artifactId>
-  <description>An account-shard ledger built on the public client API.</description>
+  <description>An account-shard ledger built on an owner group.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
@@ -18,7 +18,7 @@
   <dependencies>
     <dependency>
       <groupId>io.puffinwal</groupId>
-      <artifactId>puffin-client</artifactId>
+      <artifactId>puffin-ownership</artifactId>
     </dependency>
     <dependency>
       <groupId>io.puffinwal</groupId>

@@ -90,9 +90,13 @@ final class WarehouseFeed {
     for (LogPage page : pages) {
       long lastSequence = lastSequenceByShard.getOrDefault(page.logName(), -1L);
       for (LogRecord record : page.records()) {
-        ShardState.decodePayment(record.payload())
-            .map(payment -> formatRow(page.logName(), record.sequence(), payment))
-            .ifPresent(record.sequence() > lastSequence ? rows::append : repeatedRows::add);
+        String row =
+            formatRow(page.logName(), record.sequence(), Payment.decodeRecord(record.payload()));
+        if (record.sequence() > lastSequence) {
+          rows.append(row);
+        } else {
+          repeatedRows.add(row);
+        }
       }
     }
     if (!repeatedRows.isEmpty()) {

@@ -58,6 +58,6 @@ class WarehouseFeedTest {
   }
 
   private static LogRecord createRecord(long sequence) {
-    return new LogRecord(sequence, 1, ShardState.encodePayment(new Payment(1, sequence, 2, 500)));
+    return new LogRecord(sequence, 1, new Payment(1, sequence, 2, 500).encodeRecord());
   }
 }

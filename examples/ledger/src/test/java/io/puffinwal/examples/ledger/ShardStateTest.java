@@ -1,0 +1,104 @@
+package io.puffinwal.examples.ledger;
+
+import static io.puffinwal.examples.ledger.ShardState.OPENING_BALANCE_CENTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.OutcomeUnknownException;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.examples.ledger.ShardState.Outcome;
+import io.puffinwal.ownership.NotOwnerException;
+import io.puffinwal.ownership.OwnerGroup;
+import io.puffinwal.testkit.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Forces the failures that a shard must survive, with the test kit. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ShardStateTest {
+  private static final String SHARD = "ledger/0";
+  private static final Payment PAYMENT = new Payment(1, 0, 2, 500);
+
+  private final TestCluster cluster = TestCluster.start();
+  private final PuffinClient client =
+      PuffinClient.createBuilder(cluster.getEndpoints())
+          .setOperationTimeout(Duration.ofMinutes(1))
+          .build();
+  private OwnerGroup<ShardState> group;
+
+  @BeforeEach
+  void joinGroup() throws InterruptedException {
+    group =
+        OwnerGroup.createBuilder(client, "ledger", _ -> new ShardState())
+            .setLogNames(List.of(SHARD))
+            .joinGroup()
+            .join();
+    waitForTakeover(1);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void fencedOwnerReportsNeitherABalanceNorAnOutOfOrderNumber() throws InterruptedException {
+    client.openWriter(SHARD).join().appendRecord(PAYMENT.encodeRecord()).join();
+
+    assertThatThrownBy(readPayeeBalance()::join).hasCauseInstanceOf(NotOwnerException.class);
+    waitForTakeover(2);
+    client.openWriter(SHARD).join().appendRecord(new Payment(1, 1, 2, 1).encodeRecord()).join();
+    assertThatThrownBy(submitPayment(new Payment(1, 2, 2, 1))::join)
+        .hasCauseInstanceOf(NotOwnerException.class);
+  }
+
+  @Test
+  void retryOfAPendingPaymentWaitsForItAndAppendsNothing() {
+    cluster.loseMajority();
+    List<CompletableFuture<Outcome>> answers =
+        List.of(submitPayment(PAYMENT), submitPayment(PAYMENT));
+    CompletableFuture<Outcome> conflict = submitPayment(new Payment(1, 0, 2, 501));
+    assertThat(answers).noneMatch(CompletableFuture::isDone);
+
+    cluster.restoreMajority();
+
+    assertThat(answers).map(CompletableFuture::join).containsOnly(Outcome.APPLIED);
+    assertThatThrownBy(conflict::join).hasCauseInstanceOf(IllegalArgumentException.class);
+    assertThat(client.openReader(SHARD).getRange().join().endSequenceExclusive()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void appliesPaymentOnceAfterUnknownOutcome(AppendOutcome outcome) throws InterruptedException {
+    cluster.forceUnknownOutcome(SHARD, outcome);
+    assertThatThrownBy(submitPayment(PAYMENT)::join)
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
+    waitForTakeover(2);
+
+    assertThat(submitPayment(PAYMENT).join()).isEqualTo(Outcome.APPLIED);
+    assertThat(readPayeeBalance().join()).isEqualTo(OPENING_BALANCE_CENTS + 500);
+  }
+
+  private CompletableFuture<Outcome> submitPayment(Payment payment) {
+    return group.submitRequest(SHARD, (shard, log) -> shard.submitPayment(payment, log));
+  }
+
+  private CompletableFuture<Long> readPayeeBalance() {
+    return group.readState(SHARD, shard -> shard.getBalanceCents(PAYMENT.payee()));
+  }
+
+  private void waitForTakeover(int takeoverCount) throws InterruptedException {
+    while (group.getMetrics().takeoverCount() < takeoverCount) {
+      Thread.sleep(10);
+    }
+  }
+}
