@@ -39,6 +39,10 @@ final class ServedLog<S extends LogState> implements OwnedLog {
 
   // Confined to the serial executor.
   private boolean isStateServing;
+
+  /** False during {@code applyRecord}, and for good if it throws. */
+  private boolean isStateIntact = true;
+
   private @Nullable Runnable onDrained;
 
   /** The end of the appends that have committed in this ownership. */
@@ -208,10 +212,13 @@ final class ServedLog<S extends LogState> implements OwnedLog {
       CompletableFuture<T> response,
       @Nullable T value,
       @Nullable Throwable failure) {
-    if (committedEndSequence > startSequence
-        || failure instanceof AppendRejectedException
+    if (failure instanceof AppendRejectedException
         || failure instanceof OutcomeUnknownException
         || failure instanceof BackpressureException) {
+      finishRequest(response, null, failure);
+    } else if (!isStateIntact) {
+      finishRequest(response, null, createAbandonedFailure());
+    } else if (committedEndSequence > startSequence) {
       finishRequest(response, value, failure);
     } else {
       var unused =
@@ -267,7 +274,9 @@ final class ServedLog<S extends LogState> implements OwnedLog {
       CompletableFuture<Long> result) {
     try {
       if (failure == null && !scope.isClosed() && sequence == replica.getNextSequence()) {
+        isStateIntact = false;
         replica.applyRecord(sequence, payload);
+        isStateIntact = true;
         committedEndSequence = sequence + 1;
         result.complete(sequence);
         onApplied.run();
@@ -310,7 +319,7 @@ final class ServedLog<S extends LogState> implements OwnedLog {
 
   private Throwable createAbandonedFailure() {
     return new UnavailableException(
-        "A callback of the log has blocked, and the request may have taken effect: log="
+        "A callback of the log has blocked or thrown, and the request may have taken effect: log="
             + getName());
   }
 }

@@ -129,6 +129,24 @@ class OwnerGroupTest {
   }
 
   @Test
+  void requestRevealsNothingOfAStateThatHasThrown() throws Exception {
+    try (OwnerGroup<Counter> group = createBuilder().joinGroup().join()) {
+      waitUntil(() -> !group.listServedLogs().isEmpty());
+
+      // Counter throws for an empty record.
+      CompletableFuture<Long> response =
+          group.submitRequest(
+              LOG_NAME,
+              (counter, log) ->
+                  log.appendRecord(new byte[] {1})
+                      .thenCompose(_ -> log.appendRecord(new byte[0]))
+                      .handle((_, _) -> counter.value));
+
+      assertThatThrownBy(response::join).hasCauseInstanceOf(UnavailableException.class);
+    }
+  }
+
+  @Test
   void joinFailsWithAClosedClient() {
     client.close();
 
