@@ -60,3 +60,4 @@ Using the end sequence as the fencing token would save that read. It was rejecte
   The cause was the fixed order of ties, which gave a member up to 99% of its standbys from one zone. With random ties the maximum is 646.
 - A log whose callback blocked moved to another member, but stayed in the first one's list of served logs, because the removal was queued behind the blocked call.
 - Logs that failed on every member counted as load wherever they were being retried, so the balancer moved intact logs back and forth. They now count only when a new owner is chosen.
+- With 1,000 members and 200,000 logs a join moved 293 logs instead of 200: each donor fell one slot below the others, who then refilled it. Members within one slot of the mean now exchange nothing.

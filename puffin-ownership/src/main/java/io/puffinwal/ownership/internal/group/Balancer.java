@@ -77,6 +77,16 @@ final class Balancer {
     }
   }
 
+  /**
+   * The loads that are less than one unit from the mean. A member that has given a unit to a new
+   * one is still in this range, and is not refilled by the others.
+   */
+  private record LoadRange(double mean, int maxDeviation) {
+    boolean includesMember(Member member) {
+      return Math.abs(member.ownedCount - mean) <= maxDeviation;
+    }
+  }
+
   private final class Unit {
     final long key;
     final UnitLayout.Unit content;
@@ -286,37 +296,40 @@ final class Balancer {
     List<Member> members = new ArrayList<>(memberById.values());
     members.removeIf(member -> member.info.isLeaving());
     double meanLoad = members.stream().mapToInt(member -> member.ownedCount).average().orElse(0);
+    int maxUnitSize = units.stream().mapToInt(Unit::getSize).max().orElse(1);
+    LoadRange range = new LoadRange(meanLoad, maxUnitSize - 1);
     do {
       members.sort(Comparator.comparingInt(member -> member.ownedCount));
-    } while (tryStartBalancingMove(members, meanLoad));
+    } while (tryStartBalancingMove(members, range));
   }
 
   /**
    * Moves one unit from the most to the least loaded member for which that is possible. Behind a
    * busy member it stops at the mean, since a move beyond it would be undone later.
    */
-  private boolean tryStartBalancingMove(List<Member> ascendingMembers, double meanLoad) {
+  private boolean tryStartBalancingMove(List<Member> ascendingMembers, LoadRange range) {
     boolean hasBusyReceiver = false;
     for (Member receiver : ascendingMembers) {
-      if (hasBusyReceiver && receiver.ownedCount * OWNER_TOLERANCE >= meanLoad) {
+      if (hasBusyReceiver && receiver.ownedCount * OWNER_TOLERANCE >= range.mean()) {
         break;
       }
       hasBusyReceiver |= receiver.isBusy();
       if (receiver.isEligible
           && !receiver.isBusy()
-          && tryMoveTo(receiver, ascendingMembers, meanLoad)) {
+          && tryMoveTo(receiver, ascendingMembers, range)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean tryMoveTo(Member receiver, List<Member> ascendingMembers, double meanLoad) {
+  private boolean tryMoveTo(Member receiver, List<Member> ascendingMembers, LoadRange range) {
     boolean hasBusyDonor = false;
     for (int index = ascendingMembers.size() - 1; index >= 0; index--) {
       Member donor = ascendingMembers.get(index);
       if (donor.ownedCount <= receiver.ownedCount * OWNER_TOLERANCE
-          || (hasBusyDonor && donor.ownedCount <= meanLoad)) {
+          || (range.includesMember(donor) && range.includesMember(receiver))
+          || (hasBusyDonor && donor.ownedCount <= range.mean())) {
         break;
       }
       hasBusyDonor |= donor.isBusy();

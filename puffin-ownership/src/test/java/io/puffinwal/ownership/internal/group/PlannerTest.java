@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans for members that report every step of a move at once. */
 class PlannerTest {
@@ -17,15 +19,16 @@ class PlannerTest {
   private final Planner planner = new Planner(table, Duration.ZERO, Duration.ZERO, new Random(1));
   private long nowNanos;
 
-  @Test
-  void joinAndFailureAmongAThousandMembersMoveOnlyTheirShare() {
-    Catalog catalog = createCatalog(1_000_000);
+  @ParameterizedTest
+  @ValueSource(ints = {200, 1000})
+  void joinAndFailureAmongAThousandMembersMoveOnlyTheirShare(int share) {
+    Catalog catalog = createCatalog(1000 * share);
     IntStream.range(0, 1000).forEach(index -> admitMember(index, catalog));
     finishMoves();
     int[] initialOwners = listOwners(catalog);
     assertThat(table.createCheckpoint(table.getStatus()).encodeMessage().body())
         .hasSizeLessThan(256 << 10);
-    assertThat(summarizeLoads(catalog).getMax()).isLessThan(1050);
+    assertThat(summarizeLoads(catalog).getMax()).isLessThan(share * 105 / 100);
 
     admitMember(1000, catalog);
     finishMoves();
@@ -33,16 +36,15 @@ class PlannerTest {
     int[] owners = listOwners(catalog);
     int newId = planner.findMemberId("member1000");
     assertThat(IntStream.range(0, owners.length).filter(i -> owners[i] != initialOwners[i]))
-        .hasSizeBetween(850, 1050)
-        .filteredOn(index -> owners[index] != newId)
-        .hasSizeLessThan(50);
+        .hasSizeBetween(share * 85 / 100, share)
+        .allMatch(index -> owners[index] == newId);
 
     planner.evictMember("member1000", nowNanos);
     finishMoves();
 
     int[] finalOwners = listOwners(catalog);
     assertThat(IntStream.range(0, owners.length).filter(i -> owners[i] != finalOwners[i]))
-        .hasSizeBetween(850, 2000);
+        .hasSizeBetween(share * 85 / 100, share * 2);
   }
 
   @Test
