@@ -61,3 +61,4 @@ Using the end sequence as the fencing token would save that read. It was rejecte
 - A log whose callback blocked moved to another member, but stayed in the first one's list of served logs, because the removal was queued behind the blocked call.
 - Logs that failed on every member counted as load wherever they were being retried, so the balancer moved intact logs back and forth. They now count only when a new owner is chosen.
 - With 1,000 members and 200,000 logs a join moved 293 logs instead of 200: each donor fell one slot below the others, who then refilled it. Members within one slot of the mean now exchange nothing.
+- A plan visits every unit on the coordinator's loop, and delays the steps of moves meanwhile. With sorted maps and streams it took 45 ms of CPU time for 100 members and 40,000 logs, and 63 ms for 1,000 and 1,000,000. Hash maps and loops take 9 and 26-31 ms. The first plan of a cold JVM takes 0.35-0.4 s.

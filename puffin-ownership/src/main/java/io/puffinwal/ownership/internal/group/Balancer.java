@@ -6,11 +6,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +72,10 @@ final class Balancer {
       return ownedCount + failingCount;
     }
 
+    boolean isRemoteFrom(Member other) {
+      return !info.zone().equals(other.info.zone());
+    }
+
     boolean isBusy() {
       return movingCount >= MAX_MOVING_ITEM_COUNT;
     }
@@ -125,7 +129,7 @@ final class Balancer {
   private final FailureHistory failures;
   private final PlanTimer timer;
   private final Random random;
-  private final Map<Integer, Member> memberById = new TreeMap<>();
+  private final Map<Integer, Member> memberById = new LinkedHashMap<>();
   private final List<Unit> units = new ArrayList<>();
 
   Balancer(
@@ -378,45 +382,56 @@ final class Balancer {
     membersByZone.values().forEach(members -> members.sort(BY_STANDBY_LOAD));
     for (Unit unit : units) {
       Member owner = memberById.get(unit.assignment.ownerId());
-      if (owner != null
-          && !unit.assignment.isMoving()
-          && updateStandby(unit, owner, membersByZone)) {
-        membersByZone.values().forEach(members -> members.sort(BY_STANDBY_LOAD));
+      if (owner != null && !unit.assignment.isMoving()) {
+        updateStandby(unit, owner, membersByZone);
       }
     }
   }
 
   /** A standby is in the owner's zone only if no other zone has a candidate. */
-  private boolean updateStandby(Unit unit, Member owner, Map<String, List<Member>> membersByZone) {
-    Predicate<Member> isRemote = member -> !member.info.zone().equals(owner.info.zone());
-    Member best =
-        membersByZone.values().stream()
-            .flatMap(
-                members ->
-                    members.stream()
-                        .filter(member -> member.id != owner.id && unit.isCandidate(member))
-                        .limit(1))
-            .min(
-                Comparator.<Member, Boolean>comparing(isRemote.negate()::test)
-                    .thenComparing(BY_STANDBY_LOAD))
-            .orElse(null);
+  private void updateStandby(Unit unit, Member owner, Map<String, List<Member>> membersByZone) {
+    Member best = null;
+    for (List<Member> members : membersByZone.values()) {
+      for (Member member : members) {
+        if (member.id != owner.id && unit.isCandidate(member)) {
+          boolean isBetter =
+              best == null
+                  || (member.isRemoteFrom(owner) == best.isRemoteFrom(owner)
+                      ? BY_STANDBY_LOAD.compare(member, best) < 0
+                      : member.isRemoteFrom(owner));
+          best = isBetter ? member : best;
+          break;
+        }
+      }
+    }
     if (best == null) {
-      return false;
+      return;
     }
     Member standby = memberById.get(unit.assignment.standbyId());
     if (standby != null) {
       boolean isBetter =
-          isRemote.test(best) == isRemote.test(standby)
+          best.isRemoteFrom(owner) == standby.isRemoteFrom(owner)
               ? standby.standbyCount > (best.standbyCount + unit.getSize()) * STANDBY_TOLERANCE
-              : isRemote.test(best);
+              : best.isRemoteFrom(owner);
       if (!isBetter) {
-        return false;
+        return;
       }
-      standby.standbyCount -= unit.getSize();
+      addStandbyLoad(standby, -unit.getSize(), membersByZone);
     }
-    best.standbyCount += unit.getSize();
-    best.tieBreaker = random.nextInt();
+    addStandbyLoad(best, unit.getSize(), membersByZone);
     unit.setAssignment(unit.assignment.withStandby(best.id));
-    return true;
+  }
+
+  /** Keeps the member's zone sorted by load. */
+  private void addStandbyLoad(
+      Member member, int itemCount, Map<String, List<Member>> membersByZone) {
+    List<Member> members = membersByZone.getOrDefault(member.info.zone(), new ArrayList<>());
+    boolean isCandidate = members.remove(member);
+    member.standbyCount += itemCount;
+    member.tieBreaker = random.nextInt();
+    if (isCandidate) {
+      int index = Collections.binarySearch(members, member, BY_STANDBY_LOAD);
+      members.add(index < 0 ? -index - 1 : index, member);
+    }
   }
 }

@@ -158,9 +158,13 @@ final class Planner {
     timer.startPlan(nowNanos);
     failures.removeExpired(nowNanos);
     boolean hasOwner = false;
-    for (long unitKey : table.getAssignments().keySet()) {
-      repairAssignment(unitKey, nowNanos);
-      hasOwner |= table.getUnitAssignment(unitKey).ownerId() != NO_MEMBER;
+    Map<Integer, MemberInfo> members = new HashMap<>(table.getMembers());
+    for (Map.Entry<Long, Assignment> unit : table.getAssignments().entrySet()) {
+      Assignment repaired = repairAssignment(unit.getKey(), unit.getValue(), members, nowNanos);
+      if (!repaired.equals(unit.getValue())) {
+        table.assignments.put(unit.getKey(), repaired);
+      }
+      hasOwner |= repaired.ownerId() != NO_MEMBER;
     }
     deadlineByUnit.keySet().removeIf(unitKey -> !table.getUnitAssignment(unitKey).isMoving());
     UnitLayout current = updateLayout();
@@ -183,15 +187,17 @@ final class Planner {
   }
 
   /** Needs no catalog, so a new coordinator promotes standbys at once. */
-  private void repairAssignment(long unitKey, long nowNanos) {
-    Assignment assignment = table.getUnitAssignment(unitKey);
-    if (assignment.standbyId() != NO_MEMBER && !isStaying(assignment.standbyId())) {
+  private Assignment repairAssignment(
+      long unitKey, Assignment current, Map<Integer, MemberInfo> members, long nowNanos) {
+    Assignment assignment = current;
+    if (assignment.standbyId() != NO_MEMBER && !isStaying(members.get(assignment.standbyId()))) {
       assignment = assignment.withStandby(NO_MEMBER);
     }
-    if (assignment.successorId() != NO_MEMBER && !isStaying(assignment.successorId())) {
+    if (assignment.successorId() != NO_MEMBER
+        && !isStaying(members.get(assignment.successorId()))) {
       assignment = assignment.withSuccessor(NO_MEMBER);
     }
-    if (assignment.ownerId() != NO_MEMBER && table.findMember(assignment.ownerId()) == null) {
+    if (assignment.ownerId() != NO_MEMBER && !members.containsKey(assignment.ownerId())) {
       boolean prefersSuccessor = assignment.isReleasing() || assignment.standbyId() == NO_MEMBER;
       assignment =
           assignment.withOwner(
@@ -204,7 +210,7 @@ final class Planner {
         assignment = assignment.withSuccessor(NO_MEMBER);
       }
     }
-    table.assignments.put(unitKey, assignment);
+    return assignment;
   }
 
   private boolean hasTimedOut(long unitKey, Assignment assignment, long nowNanos) {
@@ -257,7 +263,7 @@ final class Planner {
 
   private void removeDrainedMembers() {
     List<Integer> leavingIds = new ArrayList<>(table.getMembers().keySet());
-    leavingIds.removeIf(this::isStaying);
+    leavingIds.removeIf(memberId -> isStaying(table.findMember(memberId)));
     if (!leavingIds.isEmpty()) {
       leavingIds.removeAll(
           table.getAssignments().values().stream().map(Assignment::ownerId).distinct().toList());
@@ -271,8 +277,7 @@ final class Planner {
     timer.requestPlan();
   }
 
-  private boolean isStaying(int memberId) {
-    MemberInfo member = table.findMember(memberId);
+  private static boolean isStaying(@Nullable MemberInfo member) {
     return member != null && !member.isLeaving();
   }
 

@@ -7,8 +7,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +25,7 @@ final class UnitLayout {
 
   private final List<Catalog> catalogs;
   private final List<Long> digests;
-  private final SortedMap<Long, Unit> unitByKey = new TreeMap<>();
+  private final Map<Long, Unit> unitByKey = new LinkedHashMap<>();
   private int itemCount;
 
   /** {@code distinctCatalogs} must be sorted by digest. */
@@ -48,8 +46,8 @@ final class UnitLayout {
   }
 
   /** Returns the units that the table must have. It may have further single items. */
-  SortedMap<Long, Unit> getRequiredUnits() {
-    return Collections.unmodifiableSortedMap(unitByKey);
+  Map<Long, Unit> getRequiredUnits() {
+    return Collections.unmodifiableMap(unitByKey);
   }
 
   /** Returns null if no catalog lists an item of the unit. */
