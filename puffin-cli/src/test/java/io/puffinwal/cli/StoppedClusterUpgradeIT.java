@@ -13,6 +13,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.RecordIterator;
 import io.puffinwal.protocol.cluster.Release;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ class StoppedClusterUpgradeIT extends CommandClusterFixture {
   private static final int RECORD_COUNT = 40;
   private static final int TRUNCATION_POINT = 15;
   private static final String CLUSTER_FLAGS = "--partitions 64";
+  private static final List<String> VERSIONS_WITHOUT_TIMESTAMPS = List.of("0.1.0", "0.2.0");
 
   private static final String ALLOW_VOLATILE_VARIABLE = "PUFFIN_CONFIG_STORAGE_ALLOW_VOLATILE";
 
@@ -118,6 +120,8 @@ class StoppedClusterUpgradeIT extends CommandClusterFixture {
 
     verifyData(acknowledgedEnd);
     verifyAppends();
+    verifyTimeSearch(
+        /* hasTimestamps= */ !VERSIONS_WITHOUT_TIMESTAMPS.contains(versions.getFirst()));
   }
 
   /**
@@ -270,6 +274,24 @@ class StoppedClusterUpgradeIT extends CommandClusterFixture {
             .isEqualTo(RECORD_COUNT);
       }
       assertThat(client.openWriter("deleted").join().appendRecord(new byte[1]).join()).isOne();
+    }
+  }
+
+  /** A record without a timestamp precedes every time, so a search finds the appended record. */
+  private void verifyTimeSearch(boolean hasTimestamps) throws Exception {
+    Instant time = Instant.parse("2020-01-01T00:00:00Z");
+    try (PuffinClient client = createClient()) {
+      assertThat(client.openReader("ledger/1").findSequence(time).join())
+          .isEqualTo(hasTimestamps ? TRUNCATION_POINT : RECORD_COUNT);
+    }
+    var result = runner.runCommand("log read ledger/1 -o json --since " + time);
+    if (hasTimestamps) {
+      assertThat(result.assertExitCode(1).stderr()).contains("--from " + TRUNCATION_POINT);
+    } else {
+      assertThat(result.assertExitCode(0).stdout().lines())
+          .singleElement()
+          .asString()
+          .contains("\"sequence\":" + RECORD_COUNT);
     }
   }
 

@@ -229,7 +229,10 @@ class CrashedClusterExportTest {
     Export export = exportDisks(snapshotDisks(cluster.listNodes()));
 
     assertThat(export.selectLines(log)).map(RecordLine::sequence).containsExactly(0L, 1L, 2L, null);
-    assertThat(export.problems).last().asString().contains("from a fenced writer");
+    assertThat(export.problems)
+        .satisfiesExactly(
+            problem -> assertThat(problem).contains("has the sequences of segment=log0/"),
+            problem -> assertThat(problem).contains("from a fenced writer", "omits sequence=3"));
   }
 
   /** R15: one node receives the record late, and relays it after the tombstones have expired. */

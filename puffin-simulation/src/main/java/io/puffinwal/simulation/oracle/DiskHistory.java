@@ -8,6 +8,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.protocol.message.Result;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskHistory {
   private record Write(long endOffset, QuorumLogHistory log, ReplicaImage image) {}
+
+  private static final int MAX_LEVEL_5_ENTRY_FORMAT = 4;
 
   final String nodeId;
 
@@ -218,6 +221,18 @@ public final class DiskHistory {
     }
   }
 
+  /** Nodes and clients of the previous release must decode every entry until the raise. */
+  private void checkEntryFormat(QuorumLogId id, byte[] entry) {
+    oracle.require(
+        entry.length == 0
+            || entry[RecordBatch.RECORD_HEADER_BYTES] <= MAX_LEVEL_5_ENTRY_FORMAT
+            || oracle.getMaxFeatureLevel() >= Release.RELEASE_040_FEATURE_LEVEL,
+        Invariant.FEATURE_LEVEL,
+        host,
+        "stores an entry whose format needs feature level 6:",
+        id);
+  }
+
   /** Records an append that the live path has stored, and returns the state that R4 requires. */
   ReplicaState addLiveAppend(Append append, ReplicaState previous, long endOffset) {
     ReplicaRules.Transition expected = ReplicaRules.applyAppend(previous, append, index -> index);
@@ -272,6 +287,7 @@ public final class DiskHistory {
     }
     checkPromise(log.id, previous, state, records);
     if (log.id.isMetadataLog()) {
+      checkEntryFormat(log.id, state.entry());
       log.checkEntry(state);
     } else if (records.count() > 0 && log.id.isArchive()) {
       log.checkArchive(records);

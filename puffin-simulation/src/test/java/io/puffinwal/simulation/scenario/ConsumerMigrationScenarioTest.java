@@ -131,6 +131,30 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
     assertThat(listSequences(pollUntil(consumer, 6))).containsExactly(2L, 3L, 4L, 5L);
   }
 
+  /** A client of release 0.3.1 commits during the migration, so a copy can follow a commit. */
+  @RepeatedTest(SEED_COUNT)
+  void lateCopyOfTheOldCursorDoesNotLowerACommittedOne() {
+    stopClusterWithFormat2Consumer();
+    HeldMessages copies =
+        recordMessages(
+            matchType(MessageType.STORE_CURSORS)
+                .and(delivery -> delivery.sender().getHost().isStorageNode()));
+    cluster.listNodes().forEach(SimulatedNode::start);
+    SimulatedConsumer consumer = openConsumer(startClient());
+    waitForValue(consumer.commitPages(pollUntil(consumer, 6)));
+    runMillis(1000);
+    dropMessages(matchType(MessageType.SYNCHRONIZE));
+
+    copies.release();
+
+    List<Long> ids = cluster.getState().consumers().registrations().getFirst().ids();
+    assertThat(cluster.listNodes())
+        .flatMap(node -> List.copyOf(node.getStore().listLogs()))
+        .map(stored -> stored.getState().cursors().getPosition(ids).sequence())
+        .filteredOn(sequence -> sequence > 0)
+        .containsExactly(6L, 6L, 6L);
+  }
+
   /** A drop frees the cursors whose limit may block the migration of other consumers. */
   @RepeatedTest(SEED_COUNT)
   void dropDoesNotWaitForTheCursorMigration() {

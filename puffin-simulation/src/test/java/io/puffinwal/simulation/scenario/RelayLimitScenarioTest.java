@@ -52,7 +52,15 @@ class RelayLimitScenarioTest extends Scenario {
 
     assertThat(writer.getCommittedEndSequence()).isEqualTo(2 + RECORDS_PER_WINDOW);
     assertThat(storesRecord(getVoter(ZONE_B), lastAppend)).isFalse();
-    waitUntil(() -> tail.getNextSequence() == lastAppend.getSequence() + 1);
+    assertThat(replayLog()).isEqualTo(2 + RECORDS_PER_WINDOW);
+    assertThat(tail.getNextSequence()).isEqualTo(2 + RECORDS_PER_WINDOW);
+
+    // The writer has been blocked for 3 s, and the timeout is 5 s.
+    runMillis(1500);
+    assertThat(storesRecord(getVoter(ZONE_B), lastAppend)).isFalse();
+    assertThat(storesRecord(getVoter(ZONE_C), lastAppend)).isFalse();
+    runMillis(4500);
+    assertThat(tail.getNextSequence()).isEqualTo(lastAppend.getSequence() + 1);
   }
 
   @RepeatedTest(2)
