@@ -15,9 +15,6 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that answer but cannot work, or are not replaced at once, and then one further fault. */
 @Tag("slow")
@@ -347,12 +344,9 @@ class FailedNodeScenarioTest extends Scenario {
     assertThat(storesRecord(getVoter(ZONE_A), uncommitted)).isTrue();
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R21: a returning zone needs a witness in every zone that excluded it",
-      withExceptions = AssertionError.class)
-  void zoneReturnsWhileAnotherIsDown() {
+  /** R21: a returning zone needs a witness in every zone that excluded it. */
+  @RepeatedTest(2)
+  void waitsIfAZoneReturnsWhileAnotherIsDown() {
     startWriter(1);
     getVoter(ZONE_B).getProcess().pause();
     runMillis(3000);
@@ -360,32 +354,23 @@ class FailedNodeScenarioTest extends Scenario {
     getVoter(ZONE_C).getProcess().pause();
     getVoter(ZONE_B).getProcess().resume();
 
-    commitRecords(writer, RECORD_COUNT);
+    assertAppendsWaitForNode(getVoter(ZONE_C));
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value =
-          "R21: a restarted node needs every node that may hold the only other copy of a commit",
-      withExceptions = AssertionError.class)
-  void nodeRestartsAsAnotherZoneFails() {
+  /** R21: a restarted node needs every node that may hold the only other copy of a commit. */
+  @RepeatedTest(2)
+  void waitsIfANodeRestartsAsAnotherZoneFails() {
     startWriter(1);
 
     stopZone(ZONE_C);
-    getVoter(ZONE_A).crash();
-    getVoter(ZONE_A).start();
+    restartVoters(ZONE_A);
 
-    commitRecords(writer, RECORD_COUNT);
+    assertAppendsWaitForNode(getVoter(ZONE_C));
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value =
-          "R21: a node that was excluded for a stalled disk needs a witness in both other zones",
-      withExceptions = AssertionError.class)
-  void stalledDiskRecoversAsAnotherZoneFails() {
+  /** R21: a node that was excluded for a stalled disk needs a witness in both other zones. */
+  @RepeatedTest(2)
+  void waitsIfAStalledDiskRecoversAsAnotherZoneFails() {
     startWriter(1);
     SimulatedNode stalled = getVoter(ZONE_C);
     stalled.getDisk().stallOperations();
@@ -395,46 +380,38 @@ class FailedNodeScenarioTest extends Scenario {
     stopZone(ZONE_B);
     stalled.getDisk().resumeOperations();
 
-    commitRecords(writer, RECORD_COUNT);
+    assertAppendsWaitForNode(getVoter(ZONE_B));
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R21: the first start installs all members of a partition, so it needs every one",
-      withExceptions = AssertionError.class)
-  void clusterStartsWithoutOneNode() {
+  /** R21: the first start installs all members of a partition, so it needs every one. */
+  @RepeatedTest(2)
+  void firstStartWaitsForEveryNode() {
     cluster = new SimulatedCluster(scheduler, createSettings(1));
     network = cluster.getNetwork();
     log = cluster.getOracle().getLog("ledger");
 
     cluster.getNode("c0").crash();
 
-    waitUntil(cluster.getNode("a0")::isReady);
+    assertThat(scheduler.runUntil(cluster.getNode("a0")::isReady, TIMEOUT)).isFalse();
+    assertThat(cluster.getOperator().findHealthProblem()).contains("SOURCE_MISSING", "c0");
+    cluster.getNode("c0").start();
+    commitRecords(openWriter(), RECORD_COUNT);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value =
-          "R21: a restarted node needs every node that may hold the only other copy of a commit",
-      withExceptions = AssertionError.class)
-  void clusterRestartsWithoutOneNode() {
+  @RepeatedTest(2)
+  void waitsIfTheClusterRestartsWithoutOneNode() {
     startWriter(1);
     cluster.listNodes().forEach(SimulatedNode::losePower);
 
     getVoter(ZONE_A).start();
     getVoter(ZONE_B).start();
 
-    commitRecords(writer, RECORD_COUNT);
+    assertAppendsWaitForNode(getVoter(ZONE_C));
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R21: two continuous sources of four installed zones cannot rule out clones",
-      withExceptions = AssertionError.class)
-  void nodeRestartsAsTheSecondOfFiveZonesFails() {
+  /** R21: two continuous sources of four installed zones cannot rule out clones. */
+  @RepeatedTest(2)
+  void waitsIfANodeRestartsAsTheSecondOfFiveZonesFails() {
     startWriter(createSettings(1).withZoneCount(5));
     stopZone(4);
     waitForCommitSet(0, 1, 2, 3);
@@ -442,15 +419,12 @@ class FailedNodeScenarioTest extends Scenario {
     stopZone(3);
     restartVoters(ZONE_A);
 
-    commitRecords(writer, RECORD_COUNT);
+    assertAppendsWaitForNode(getVoter(3));
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R21: two continuous sources of five installed zones cannot rule out clones",
-      withExceptions = AssertionError.class)
-  void twoNodesRestartAsTheThirdOfSevenZonesFails() {
+  /** R21: two continuous sources of five installed zones cannot rule out clones. */
+  @RepeatedTest(2)
+  void waitsIfTwoNodesRestartAsTheThirdOfSevenZonesFails() {
     startWriter(createSettings(1).withZoneCount(7));
     stopZone(6);
     stopZone(5);
@@ -459,7 +433,21 @@ class FailedNodeScenarioTest extends Scenario {
     stopZone(4);
     restartVoters(ZONE_A, ZONE_B);
 
-    commitRecords(writer, RECORD_COUNT);
+    assertAppendsWaitForNode(getVoter(4));
+  }
+
+  /** Appends stay pending, health names {@code missingNode}, and its return commits them. */
+  private void assertAppendsWaitForNode(SimulatedNode missingNode) {
+    List<AppendHistory> appends = sendRecords(writer, RECORD_COUNT);
+    scheduler.runFor(TIMEOUT);
+
+    assertThat(writer.getPendingCount()).isEqualTo(RECORD_COUNT);
+    assertThat(cluster.getOperator().findHealthProblem())
+        .contains("SOURCE_MISSING", missingNode.getId());
+
+    missingNode.start();
+    missingNode.getProcess().resume();
+    waitUntil(() -> appends.stream().allMatch(AppendHistory::isAcknowledged));
   }
 
   private void restartVoters(int... zoneIndexes) {

@@ -158,22 +158,22 @@ class RacingOpenScenarioTest extends Scenario {
     return owner;
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R12: while another zone is silent, one refusal cannot be told from a takeover",
-      withExceptions = AssertionError.class)
-  void failedOpenAtAMinorityFencesNoLaterWriter() {
+  /** R12: while another zone is silent, one refusal cannot be told from a takeover. */
+  @RepeatedTest(SEED_COUNT)
+  void failedOpenAtAMinorityFencesALaterWriterWhileAZoneIsSilent() {
     SimulatedWriter owner = openBelowPromiseOfZoneC();
+    long endSequence = commitRecords(owner, 1).getFirst().getSequence() + 1;
 
     dropMessages(matchSender(owner.getClient()).and(matchReceiverZones(ZONE_B)));
     owner.rollSegment(0);
     runMillis(2000);
 
-    assertThat(owner.isFenced()).isFalse();
+    assertThat(owner.isFenced()).isTrue();
+    SimulatedWriter successor = waitForValue(owner.getClient().openWriter(log, 0));
+    assertThat(commitRecords(successor, 1).getFirst().getSequence()).isEqualTo(endSequence);
   }
 
-  /** The owner receives the same responses as in the expected failure, but can never commit. */
+  /** The owner receives the same responses as after an open at a minority, but can never commit. */
   @RepeatedTest(SEED_COUNT)
   void crashedOpenAtAMajorityFencesTheWriterWhileAZoneIsSilent() {
     SimulatedWriter owner = openBelowPromiseOfZoneC();

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
+import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operations that need space although the store's files already exist. */
 class NoSpaceTest {
@@ -80,21 +80,25 @@ class NoSpaceTest {
 
   /** Like a sparse file, a file that shares its blocks with a copy needs space for each write. */
   @Test
-  @ExpectedToFail(
-      value = "A reserve that shares its blocks with a reflink copy or a snapshot is no reserve",
-      withExceptions = AssertionError.class)
-  void worksWithinItsReserveAfterAReflinkCopy() {
+  void failsOnAFullVolumeAfterAReflinkCopyAndRestartsWithItsRecords() {
     fixture.listFiles("free-").forEach(fixture.disk::makeSparse);
     fixture.loop.runFor(Duration.ofSeconds(10));
     fixture.disk.setVolumeBytes(fixture.disk.getTotalBytes());
 
     StoredLog log = fixture.getOrCreateLog(0);
-    for (int epoch = 2; epoch < 1000; epoch++) {
+    for (int epoch = 2; epoch < 1000 && fixture.failures.isEmpty(); epoch++) {
       fixture.writeState(log, log.getState().withPromise(epoch, epoch));
       fixture.loop.runFor(Duration.ofMillis(2));
     }
 
-    assertThat(fixture.failures).isEmpty();
+    assertThat(fixture.failures).singleElement().isInstanceOf(IOException.class);
+
+    fixture.failures.clear();
+    fixture.disk.setVolumeBytes(2 * fixture.disk.getTotalBytes());
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(0))).isEqualTo(2000);
+    assertAppendsAndTrimsSurviveARestart();
   }
 
   @Test
