@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** Writers with a steady load, and the nodes that they use. */
@@ -26,6 +27,8 @@ abstract class AffinityScenario extends Scenario {
 
   final List<SimulatedClient> clients = new ArrayList<>();
   NetworkProfile networkProfile = NetworkProfile.RELIABLE;
+  int capacityBytes = 64 << 20;
+  int recordBytes = 16;
 
   void startWriters(int nodesPerZone, int clientCount, int partitionCount, PlacementPolicy policy) {
     expectsProgress = false;
@@ -33,7 +36,7 @@ abstract class AffinityScenario extends Scenario {
         createSettings(nodesPerZone)
             .withPartitionCount(partitionCount)
             .withNetwork(networkProfile)
-            .withStore(StoreSettings.createDefault(64 << 20).withFileBytes(64 << 10)));
+            .withStore(StoreSettings.createDefault(capacityBytes).withFileBytes(64 << 10)));
     List<Operation<SimulatedWriter>> opens = new ArrayList<>();
     for (int index = 0; index < clientCount; index++) {
       SimulatedClient client =
@@ -60,7 +63,7 @@ abstract class AffinityScenario extends Scenario {
         .getProcess()
         .schedulePeriodically(
             Duration.ofMillis(25),
-            () -> scheduler.getRandom().pickElement(writers).appendRecord(16));
+            () -> scheduler.getRandom().pickElement(writers).appendRecord(recordBytes));
   }
 
   /** Runs for one second, and returns the nodes that each client sent records to. */
@@ -90,6 +93,21 @@ abstract class AffinityScenario extends Scenario {
 
   SimulatedNode findUsedNode() {
     return cluster.getNode(new TreeSet<>(countClientsByNode().keySet()).last());
+  }
+
+  void delayAppendResponses(SimulatedNode node, LongSupplier delayMillis) {
+    dropMessages(
+        delivery -> {
+          boolean isDelayed =
+              delivery.sender().getHost().equals(node.getHost())
+                  && matchType(MessageType.APPEND_RESPONSE).test(delivery)
+                  && delayMillis.getAsLong() > 0;
+          if (isDelayed) {
+            scheduler.schedule(
+                Duration.ofMillis(delayMillis.getAsLong()).toNanos(), delivery.captureReplay());
+          }
+          return isDelayed;
+        });
   }
 
   long countRolls() {

@@ -8,6 +8,7 @@ import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.NetworkProfile;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 
@@ -122,6 +123,43 @@ class AffinityScenarioTest extends AffinityScenario {
 
     assertThat(countRolls()).isZero();
     assertThat(countClientsByNode()).hasSize(3).containsKey(node.getId());
+  }
+
+  /**
+   * A real node needs CPU time for the barriers and joins of another node's restart. That makes its
+   * acknowledgements 12 to 75 ms late for a moment, while no voter is spare.
+   */
+  @RepeatedTest(SEED_COUNT)
+  void rollingRestartThatDelaysOtherVotersMovesNothing() {
+    long rollCount = startAndWarmUpWriters(2, 6, 64);
+
+    for (SimulatedNode node : cluster.listNodes()) {
+      AtomicLong delayMillis = new AtomicLong(40);
+      delayAppendResponses(getVoter((node.getHost().zoneIndex() + 1) % 3), delayMillis::get);
+      node.shutDown(() -> {});
+      runMillis(1500);
+      delayMillis.set(0);
+      runMillis(4000);
+      node.start();
+      waitUntil(cluster::hasAllVoters);
+      runMillis(25_000);
+    }
+
+    assertThat(countRolls()).isEqualTo(rollCount);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void writerLeavesAStalledVoterWhileAnotherOneRestarts() {
+    startAndWarmUpWriters(2, 1, 64);
+    List<SimulatedNode> nodes =
+        countClientsByNode().keySet().stream().sorted().map(cluster::getNode).toList();
+    nodes.getFirst().shutDown(() -> {});
+    runMillis(1000);
+
+    delayAppendResponses(nodes.getLast(), () -> 400);
+    runMillis(3000);
+
+    assertThat(countClientsByNode()).doesNotContainKey(nodes.getLast().getId());
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 
@@ -296,21 +295,6 @@ class StarvedNodeScenarioTest extends AffinityScenario {
                 writers.clear();
               });
     }
-  }
-
-  private void delayAppendResponses(SimulatedNode node, LongSupplier delayMillis) {
-    dropMessages(
-        delivery -> {
-          boolean isDelayed =
-              delivery.sender() == node.getProcess()
-                  && matchType(MessageType.APPEND_RESPONSE).test(delivery)
-                  && delayMillis.getAsLong() > 0;
-          if (isDelayed) {
-            scheduler.schedule(
-                Duration.ofMillis(delayMillis.getAsLong()).toNanos(), delivery.captureReplay());
-          }
-          return isDelayed;
-        });
   }
 
   /** Pauses the node for 30 ms of every 100 ms in which {@code isStarved} holds. */

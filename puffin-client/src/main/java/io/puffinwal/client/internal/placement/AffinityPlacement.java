@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -68,7 +69,7 @@ public final class AffinityPlacement implements Placement, Watcher {
   private int preferredPartition = -1;
   private long previousPayloadBytes;
   private long measuredKibPerSecond;
-  private long startedNodeCount;
+  private LongSummaryStatistics incarnations = new LongSummaryStatistics();
   private long nextPollTick;
   private long nextDegradedPollTick;
   private int nextPollPercent = PartitionRanking.LOW_SPACE_PERCENT;
@@ -84,6 +85,7 @@ public final class AffinityPlacement implements Placement, Watcher {
   public int choosePartition(QuorumLogId metadataLogId) {
     if (preferredPartition < 0) {
       preferredPartition = metadataLogId.partition();
+      handleStateChange();
       declareLoad();
       nextPollTick = drawPollTick();
     }
@@ -108,7 +110,6 @@ public final class AffinityPlacement implements Placement, Watcher {
     long tick = cluster.getTick();
     if (tick % TICKS_PER_SECOND == 0) {
       measureLoad();
-      checkStartedNodes();
       declareLoad();
     } else if (!declaredNodeIds.containsAll(listTargets(preferredPartition))) {
       declareLoad();
@@ -138,14 +139,26 @@ public final class AffinityPlacement implements Placement, Watcher {
   }
 
   /** A node that has started for the first time is idle, so polls become frequent again. */
-  private void checkStartedNodes() {
-    long count =
-        cluster.getState().nodes().values().stream().filter(node -> node.incarnation() > 0).count();
-    if (startedNodeCount > 0 && count > startedNodeCount) {
+  @Override
+  public void handleStateChange() {
+    if (preferredPartition < 0) {
+      return;
+    }
+    LongSummaryStatistics previous = incarnations;
+    incarnations =
+        cluster.getState().nodes().values().stream()
+            .mapToLong(NodeInfo::incarnation)
+            .filter(incarnation -> incarnation > 0)
+            .summaryStatistics();
+    if (previous.getCount() == 0) {
+      return;
+    }
+    if (incarnations.getCount() > previous.getCount()) {
       pollBackoff.resetDelay();
       nextPollTick = drawPollTick();
+    } else if (incarnations.getMax() > previous.getMax()) {
+      rules.recordNodeReturn(cluster.getTick());
     }
-    startedNodeCount = count;
   }
 
   private boolean isVoterRestarting() {
@@ -203,8 +216,24 @@ public final class AffinityPlacement implements Placement, Watcher {
     return IntStream.range(0, cluster.getState().zones().size())
         .anyMatch(
             zoneIndex ->
-                delays.getDelayNanos(getPreferredNodeId(zoneIndex))
-                    > SLOWNESS_FACTOR * polledDelayNanos[zoneIndex]);
+                findCostlyDelayNanos(zoneIndex) > SLOWNESS_FACTOR * polledDelayNanos[zoneIndex]);
+  }
+
+  /** Returns the delay of the zone's node if it justifies a move, and otherwise 0. */
+  private long findCostlyDelayNanos(int zoneIndex) {
+    String nodeId = getPreferredNodeId(zoneIndex);
+    long delayNanos = delays.getDelayNanos(nodeId);
+    if (delayNanos == 0) {
+      return 0;
+    }
+    Route route = cluster.getAppendRoute(preferredPartition);
+    boolean hasSpareVoter =
+        route.getZoneCount() - Integer.bitCount(findFailedZones(preferredPartition))
+            > route.getQuorumSize();
+    long delayedTickCount = delays.getDelayedTickCount(nodeId);
+    return rules.justifiesMove(delayNanos, delayedTickCount, hasSpareVoter, cluster.getTick())
+        ? delayNanos
+        : 0;
   }
 
   private String getPreferredNodeId(int zoneIndex) {
@@ -219,7 +248,7 @@ public final class AffinityPlacement implements Placement, Watcher {
    */
   private boolean removeDelayedNodes(Set<String> nodeIds, int zoneIndex, LoadPoll poll) {
     String currentId = getPreferredNodeId(zoneIndex);
-    polledDelayNanos[zoneIndex] = delays.getDelayNanos(currentId);
+    polledDelayNanos[zoneIndex] = findCostlyDelayNanos(zoneIndex);
     long maxNanos = polledDelayNanos[zoneIndex] / SLOWNESS_FACTOR;
     Predicate<String> isInZone = nodeId -> cluster.getState().getZoneIndex(nodeId) == zoneIndex;
     Predicate<String> isFaster =
@@ -299,6 +328,7 @@ public final class AffinityPlacement implements Placement, Watcher {
           isPolling = false;
           reservedNodeIds = List.of();
           if (limits.permitsMove(partition, poll.getLoads())) {
+            rules.recordDelayMove(cluster.getTick());
             leaveDegradedNode(partition);
           } else {
             scheduleRetry();

@@ -64,6 +64,9 @@ public final class DelayEstimator implements Watcher {
     /** The number of ticks with a commit since the last significant wait or lag. */
     long undelayedSampleCount;
 
+    /** Rises in each sampled tick with a delay, and falls in each one without. */
+    long delayedTickCount;
+
     /** The end of the last whole second without a delay. */
     long undelayedTick;
 
@@ -72,6 +75,10 @@ public final class DelayEstimator implements Watcher {
     long totalWaitNanos;
     long totalFirstAckNanos;
     long lagTicks = -1;
+
+    long getSustainedNanos() {
+      return Math.max(waits.sustainedNanos, lags.sustainedNanos);
+    }
   }
 
   private static final NodeDelay NO_DELAY = new NodeDelay();
@@ -126,8 +133,12 @@ public final class DelayEstimator implements Watcher {
 
   /** Returns the delay that recurs in the node's last samples, or 0 if it is negligible. */
   long getDelayNanos(String nodeId) {
-    NodeDelay delay = delayByNodeId.getOrDefault(nodeId, NO_DELAY);
-    return Math.max(delay.waits.sustainedNanos, delay.lags.sustainedNanos);
+    return delayByNodeId.getOrDefault(nodeId, NO_DELAY).getSustainedNanos();
+  }
+
+  /** Returns by how many the node's recent ticks with a delay outnumber those without. */
+  long getDelayedTickCount(String nodeId) {
+    return delayByNodeId.getOrDefault(nodeId, NO_DELAY).delayedTickCount;
   }
 
   /**
@@ -159,6 +170,10 @@ public final class DelayEstimator implements Watcher {
       }
       if (delay.lagTicks >= 0) {
         delay.lags.addSample(delay.lagTicks * NodeChannel.TICK.toNanos());
+      }
+      if (delay.frameCount > 0 || delay.lagTicks >= 0) {
+        delay.delayedTickCount =
+            Math.max(0, delay.delayedTickCount + (delay.getSustainedNanos() > 0 ? 1 : -1));
       }
       delay.frameCount = 0;
       delay.totalWaitNanos = 0;

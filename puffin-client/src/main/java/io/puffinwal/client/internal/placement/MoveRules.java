@@ -1,10 +1,11 @@
 package io.puffinwal.client.internal.placement;
 
 import io.puffinwal.client.internal.placement.PartitionRanking.Score;
+import java.time.Duration;
 
 /**
  * Decides whether a poll's best partition is worth rolling all logs for, which costs a metadata log
- * write per log (journal/writer-affinity.md). Not thread-safe.
+ * write per log (journal/writer-affinity.md, journal/transient-delays.md). Not thread-safe.
  */
 final class MoveRules {
   /**
@@ -13,9 +14,56 @@ final class MoveRules {
    */
   private static final int ZONE_RETURN_TICKS = 20 * AffinityPlacement.TICKS_PER_SECOND;
 
+  /** The time in which a restarted node's writers connect to it and declare their loads. */
+  private static final int DECLARATION_TICKS = 5 * AffinityPlacement.TICKS_PER_SECOND;
+
+  /** A move delays appends by less than this, so such a delay always justifies one. */
+  private static final long SEVERE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Without a spare voter, such a delay of every commit endangers the latency target. */
+  private static final long URGENT_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final int MAX_URGENT_MOVE_COUNT = 2;
+
+  /** Any other delay must last this long, and twice as long for each recent move. */
+  private static final long MIN_DELAYED_TICKS = 5 * AffinityPlacement.TICKS_PER_SECOND;
+
+  /** The count of recent moves falls by one in this time. */
+  private static final long MOVE_DECAY_TICKS = 600 * AffinityPlacement.TICKS_PER_SECOND;
+
+  private static final int MAX_RECENT_MOVE_COUNT = 7;
+
+  /** The tick at which the count of recent moves reaches 0. */
+  private long moveDecayEndTick;
+
+  private long restartEndTick;
+  private long balancingStartTick;
   private long zoneReturnEndTick;
   private int outageZoneCount;
   private boolean wasVoterRestarting;
+
+  /**
+   * Returns true if a voter's delay is worth a move. Every node is delayed at times, by compaction
+   * or by another node's restart, and the destination is as likely to be next.
+   *
+   * @param delayedTickCount how long the delay has lasted
+   */
+  boolean justifiesMove(long delayNanos, long delayedTickCount, boolean hasSpareVoter, long tick) {
+    long recentMoveCount =
+        (Math.max(0, moveDecayEndTick - tick) + MOVE_DECAY_TICKS - 1) / MOVE_DECAY_TICKS;
+    boolean permitsUrgentMove =
+        !hasSpareVoter && tick >= restartEndTick && recentMoveCount < MAX_URGENT_MOVE_COUNT;
+    return delayNanos >= (permitsUrgentMove ? URGENT_DELAY_NANOS : SEVERE_DELAY_NANOS)
+        || delayedTickCount >= MIN_DELAYED_TICKS << recentMoveCount;
+  }
+
+  /** Records a move away from a node that is delayed, but works. */
+  void recordDelayMove(long tick) {
+    moveDecayEndTick =
+        Math.min(
+            Math.max(tick, moveDecayEndTick) + MOVE_DECAY_TICKS,
+            tick + MAX_RECENT_MOVE_COUNT * MOVE_DECAY_TICKS);
+  }
 
   /**
    * Returns true if {@code best} has more healthy voters, and no recent outage explains that.
@@ -24,16 +72,20 @@ final class MoveRules {
    *     stall. The score also counts a voter that has only missed this poll
    */
   boolean improvesHealth(Score current, Score best, int degradedCount, int zoneCount, long tick) {
+    int currentCount = Math.min(degradedCount, current.degradedCount());
     boolean isZoneReturning =
-        tick < zoneReturnEndTick
-            && current.degradedCount() <= Math.min(outageZoneCount, zoneCount / 2);
-    return best.degradedCount() < Math.min(degradedCount, current.degradedCount())
-        && !isZoneReturning;
+        tick < zoneReturnEndTick && currentCount <= Math.min(outageZoneCount, zoneCount / 2);
+    return best.degradedCount() < currentCount && !isZoneReturning;
   }
 
-  /** A zone that has just returned lacks the other writers' declarations. */
+  /** A node that has just returned lacks its writers' declarations, and so appears idle. */
   boolean permitsBalancing(long tick) {
-    return tick >= zoneReturnEndTick;
+    return tick >= Math.max(zoneReturnEndTick, balancingStartTick);
+  }
+
+  /** Records that any node has started again. */
+  void recordNodeReturn(long tick) {
+    balancingStartTick = tick + DECLARATION_TICKS;
   }
 
   /** Call it once per poll. If the best of all partitions has degraded voters, zones are down. */
@@ -50,6 +102,7 @@ final class MoveRules {
   void recordRestart(boolean isVoterRestarting, long tick) {
     if (isVoterRestarting && !wasVoterRestarting) {
       expectReturn(1, tick);
+      restartEndTick = zoneReturnEndTick;
     }
     wasVoterRestarting = isVoterRestarting;
   }
