@@ -57,7 +57,7 @@ With real processes, six nodes and three clients in network namespaces of a busy
 |---|---|---|
 | 3,000 logs; SIGTERM of two nodes in turn, each down for 4 s | 1,999 and 998 | 7 and 0; the 7 were the last of a move at the start |
 | 600 logs at 75% with 90 s of retention; a zone is killed for 30 s, and observed for 105 s after its return | 23,819 | 0 |
-| 40,002 logs; SIGTERM of two nodes in turn | 37,432 to 49,837 per restart in the stress test | BIG |
+| 40,002 logs; SIGTERM of two nodes in turn | 37,432 to 49,837 per restart in the stress test | 6,495 and 2, before the last change below |
 
 A first run with 40,002 logs moved 6,495 during one restart, for another reason. The clients had missed the responses to their polls while they opened their logs, and had taken that for a zone outage.
 That postponed their first balancing by 20 s, into the restart. An outage now needs a voter that has failed for longer than a stall.

@@ -26,4 +26,12 @@ public record StoreStatistics(
     long pendingSyncNanos,
     long damagedRecordCount,
     long oldestTaskNumber,
-    boolean isWritingNodeMetadata) {}
+    boolean isWritingNodeMetadata) {
+  /**
+   * Returns true if writes that can wait should leave the remaining space to appends: the records
+   * are nearly at the limit, or garbage is not reclaimed as fast as space is used.
+   */
+  public boolean isNearlyFull() {
+    return liveBytes >= nearlyFullBytes || usedBytes >= nearlyFullBytes + capacityBytes / 16;
+  }
+}

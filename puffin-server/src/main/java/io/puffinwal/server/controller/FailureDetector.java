@@ -33,7 +33,11 @@ final class FailureDetector {
     NodeInfo.Condition condition = NodeInfo.Condition.HEALTHY;
     boolean isSuspect;
     long healthyTicks;
+
+    /** Ticks without space, since the node last had space for a whole stall timeout. */
     long fullTicks;
+
+    long ticksSinceFull;
 
     /** Ticks since the node went down or, if later, since a node of its zone returned. */
     long downTicks;
@@ -235,7 +239,13 @@ final class FailureDetector {
     String nodeId = node.id();
     long silentTicks = monitor.getSilentTicks(nodeId);
     OutlierDetector.Verdict verdict = outliers.getVerdict(nodeId);
-    observation.fullTicks = report != null && report.isFull() ? observation.fullTicks + 1 : 0;
+    // Each truncation gives a full node space for a moment.
+    if (report != null && report.isFull()) {
+      observation.fullTicks++;
+      observation.ticksSinceFull = 0;
+    } else if (++observation.ticksSinceFull >= settings.getStallTicks()) {
+      observation.fullTicks = 0;
+    }
     if (report != null && !report.partitionSizes().isEmpty()) {
       observation.partitionSizes = report.partitionSizes();
     }

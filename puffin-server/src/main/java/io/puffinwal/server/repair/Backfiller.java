@@ -25,10 +25,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * Copies the records that this node's voters lack, fewest copies first. Reads of many replicas are
@@ -49,6 +51,9 @@ final class Backfiller {
 
   /** The partitions to copy in order, with the number of replicas left in the pass over each. */
   private final SequencedMap<Partition, Integer> remainingCounts = new LinkedHashMap<>();
+
+  /** Those whose records may lack a quorum of copies. Only these may fill the node. */
+  private final Set<Partition> urgentPartitions = new HashSet<>();
 
   /** Copies between two reads. They go before new ones. */
   private final ArrayDeque<ReplicaCopy> waitingCopies = new ArrayDeque<>();
@@ -93,6 +98,7 @@ final class Backfiller {
       return;
     }
     nextPassNanos = nowNanos + settings.scanInterval().toNanos() / 2;
+    urgentPartitions.clear();
     for (PartitionSynchronizer synchronizer : synchronizers) {
       Partition partition = synchronizer.getPartition();
       if (partition.isVoter() && partition.getMissingRecordCount() > 0) {
@@ -107,6 +113,9 @@ final class Backfiller {
     int remainingCount =
         remainingCounts.getOrDefault(partition, partition.getIncompleteReplicas().size());
     if (synchronizer.countCompletePeers() < partition.getMembership().getQuorumSize()) {
+      if (!synchronizer.hasWorkingPredecessor()) {
+        urgentPartitions.add(partition);
+      }
       remainingCounts.putFirst(partition, remainingCount);
     } else if (!synchronizer.isAwaitingPredecessor(settings.historyGracePeriod())) {
       remainingCounts.put(partition, remainingCount);
@@ -215,8 +224,7 @@ final class Backfiller {
       if (sources.isEmpty()) {
         sources = listSources(replica);
       }
-      long endIndex =
-          isActive() && !sources.isEmpty() && !context.store().isFull() ? selectNextGap() : 0;
+      long endIndex = isActive() && !sources.isEmpty() && hasSpace() ? selectNextGap() : 0;
       if (startIndex >= endIndex) {
         permit.release();
         finishCopy();
@@ -246,6 +254,12 @@ final class Backfiller {
         return middleIndex;
       }
       return endIndex;
+    }
+
+    private boolean hasSpace() {
+      return !context.store().isFull()
+          && (urgentPartitions.contains(replica.getPartition())
+              || !context.store().getStatistics().isNearlyFull());
     }
 
     private boolean isActive() {
@@ -319,7 +333,7 @@ final class Backfiller {
     }
 
     private void storeRecords(RecordBatch records) {
-      if (!context.store().isFull()) {
+      if (hasSpace()) {
         ReplicaState state = replica.getState();
         repairedBytes += records.getSizeBytes();
         repairedRecordCount += records.count();

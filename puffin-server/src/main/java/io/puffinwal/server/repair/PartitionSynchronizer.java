@@ -48,6 +48,11 @@ final class PartitionSynchronizer {
         && hasActivePredecessor(node -> true);
   }
 
+  /** Returns true if a former voter of this zone can still serve the partition's history. */
+  boolean hasWorkingPredecessor() {
+    return hasActivePredecessor(node -> node.condition() != NodeInfo.Condition.DOWN);
+  }
+
   /** Returns the number of other zones whose voter last reported that it holds every record. */
   int countCompletePeers() {
     return (int) comparisons.stream().filter(VoterComparison::isVoterComplete).count();

@@ -37,6 +37,10 @@ abstract class AffinityScenario extends Scenario {
             .withPartitionCount(partitionCount)
             .withNetwork(networkProfile)
             .withStore(StoreSettings.createDefault(capacityBytes).withFileBytes(64 << 10)));
+    addWriters(clientCount, policy);
+  }
+
+  void addWriters(int clientCount, PlacementPolicy policy) {
     List<Operation<SimulatedWriter>> opens = new ArrayList<>();
     for (int index = 0; index < clientCount; index++) {
       SimulatedClient client =

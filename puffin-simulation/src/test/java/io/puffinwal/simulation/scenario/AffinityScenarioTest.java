@@ -46,6 +46,20 @@ class AffinityScenarioTest extends AffinityScenario {
     assertThat(countRolls()).isEqualTo(rollCount);
   }
 
+  /** A client that opens thousands of logs does not read the responses to its polls in time. */
+  @RepeatedTest(SEED_COUNT)
+  void missedPollsAreNoOutageThatPostponesBalancing() {
+    startWriters(3, 0, 256, PlacementPolicy.AFFINITY);
+    Runnable allowLoads = dropMessages(matchType(MessageType.NODE_LOAD));
+    addWriters(9, PlacementPolicy.AFFINITY);
+    runMillis(1000);
+
+    allowLoads.run();
+    runMillis(15_000);
+
+    assertThat(countClientsByNode().values()).hasSize(9).allMatch(count -> count == 3);
+  }
+
   @RepeatedTest(1)
   void hashPlacementUsesManyNodesAndNeverRolls() {
     startWriters(3, 4, 256, PlacementPolicy.HASH);

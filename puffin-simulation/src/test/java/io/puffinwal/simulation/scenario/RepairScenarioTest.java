@@ -13,6 +13,7 @@ import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import java.util.HashSet;
@@ -50,6 +51,29 @@ class RepairScenarioTest extends Scenario {
 
     assertThat(measureDuration(() -> waitUntil(() -> storesRecord(spare, first))))
         .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(13));
+  }
+
+  @RepeatedTest(2)
+  void repairLeavesSpaceForAppendsAndContinuesOnceThereIsMore() {
+    startCluster(
+        createSettings(1).withStore(StoreSettings.createDefault(32 << 20).withFileBytes(64 << 10)));
+    SimulatedWriter writer = openWriter();
+    commitRecords(writer, 1);
+    SimulatedNode node = getVoter(ZONE_B);
+    node.crash();
+    for (int count = 0; count < 200; count++) {
+      writer.appendRecord(100_000);
+      runMillis(20);
+    }
+    node.getDisk().setVolumeBytes(16 << 20);
+
+    node.start();
+    runMillis(20_000);
+
+    assertThat(node.getStore().getStatistics().liveBytes()).isGreaterThan(10 << 20);
+    assertThat(node.getStore().isFull()).isFalse();
+    // The progress check expects a complete repair.
+    node.getDisk().setVolumeBytes(1L << 40);
   }
 
   @RepeatedTest(SEED_COUNT)

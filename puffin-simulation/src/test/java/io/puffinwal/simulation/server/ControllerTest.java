@@ -10,6 +10,8 @@ import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -101,6 +103,26 @@ class ControllerTest {
   void replacesFullNode() {
     cluster.fillDisk("c0");
     waitUntilReplaced("c0");
+    assertThat(getCondition("c0")).isEqualTo(NodeInfo.Condition.FULL);
+  }
+
+  @Test
+  void replacesFullNodeAlthoughTruncationsKeepFreeingSomeSpace() {
+    LogStore store = cluster.getNode("c0").getStore();
+    StoredLog log = ScriptedCluster.createPrivateLog(store);
+
+    for (int round = 0; round < 3; round++) {
+      for (int step = 0; step < 40; step++) {
+        while (!store.isFull()) {
+          ScriptedCluster.writeRecord(store, log, 16 << 10, log.getState().trimIndex());
+        }
+        cluster.runFor(Duration.ofMillis(10));
+      }
+      ScriptedCluster.writeRecord(store, log, 1, log.getState().trimIndex() + 200);
+      cluster.runFor(Duration.ofMillis(300));
+      assertThat(store.isFull()).isFalse();
+    }
+
     assertThat(getCondition("c0")).isEqualTo(NodeInfo.Condition.FULL);
   }
 

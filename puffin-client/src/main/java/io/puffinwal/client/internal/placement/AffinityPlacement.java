@@ -72,7 +72,7 @@ public final class AffinityPlacement implements Placement, Watcher {
   private LongSummaryStatistics incarnations = new LongSummaryStatistics();
   private long nextPollTick;
   private long nextDegradedPollTick;
-  private int nextPollPercent = PartitionRanking.LOW_SPACE_PERCENT;
+  private int nextPollPercent = SpaceLimits.LOW_SPACE_PERCENT;
   private boolean isPolling;
 
   public AffinityPlacement(ClusterView cluster, DelayEstimator delays) {
@@ -242,13 +242,18 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   /**
    * Removes from {@code nodeIds} those of one zone that would delay commits. The round trip stands
-   * in for a node without samples, so a distant zone moves nothing.
+   * in for a node without samples, so a distant zone moves nothing. A mild delay is better than a
+   * full node, so a writer of a nearly full one considers all nodes.
    *
    * @return true if the zone has a much faster node than the one in use
    */
   private boolean removeDelayedNodes(Set<String> nodeIds, int zoneIndex, LoadPoll poll) {
     String currentId = getPreferredNodeId(zoneIndex);
     polledDelayNanos[zoneIndex] = findCostlyDelayNanos(zoneIndex);
+    if (SpaceLimits.isNearlyFull(poll.getLoads().get(currentId))
+        && polledDelayNanos[zoneIndex] < MoveRules.SEVERE_DELAY_NANOS) {
+      return false;
+    }
     long maxNanos = polledDelayNanos[zoneIndex] / SLOWNESS_FACTOR;
     Predicate<String> isInZone = nodeId -> cluster.getState().getZoneIndex(nodeId) == zoneIndex;
     Predicate<String> isFaster =
@@ -278,8 +283,17 @@ public final class AffinityPlacement implements Placement, Watcher {
     isPolling = false;
     moveIfWorthwhile(
         new PartitionRanking(cluster.getState(), usableLoads, getOwnKibPerSecond()),
-        new LoadLimits(cluster.getState(), polledLoads, preferredPartition, getOwnKibPerSecond()),
+        new LoadLimits(
+            cluster.getState(), polledLoads, preferredPartition, getOwnKibPerSecond(), isStalled()),
         slowZones);
+  }
+
+  /** Returns true if the last poll found a severe delay of a voter that has not failed. */
+  private boolean isStalled() {
+    int failedZones = findFailedZones(preferredPartition);
+    return IntStream.range(0, cluster.getState().zones().size())
+        .filter(zoneIndex -> (failedZones & (1 << zoneIndex)) == 0)
+        .anyMatch(zoneIndex -> polledDelayNanos[zoneIndex] >= MoveRules.SEVERE_DELAY_NANOS);
   }
 
   /**
@@ -290,18 +304,22 @@ public final class AffinityPlacement implements Placement, Watcher {
     int firstPartition =
         cluster.getLoop().getRandom().nextInt(cluster.getState().partitions().size());
     Score current = ranking.computeScore(preferredPartition);
-    Score best = ranking.findBest(firstPartition, partition -> true);
-    rules.recordOutage(current, best, tick);
+    Score best = ranking.findBest(preferredPartition, firstPartition, partition -> true);
     int sustainedZones = findSustainedZones() | slowZones;
     int failedCount = Integer.bitCount(sustainedZones & findFailedZones(preferredPartition));
     boolean isLimited = slowZones != 0 && best.degradedCount() >= failedCount;
-    Score destination = isLimited ? ranking.findBest(firstPartition, limits::permitsMove) : best;
+    Score destination =
+        isLimited
+            ? ranking.findBest(preferredPartition, firstPartition, limits::permitsMove)
+            : best;
     int zoneCount = cluster.getState().zones().size();
     int degradedCount = Integer.bitCount(sustainedZones);
+    rules.recordOutage(current, best, degradedCount, tick);
     if (!rules.improvesHealth(current, destination, degradedCount, zoneCount, tick)) {
       if (slowZones != 0) {
         scheduleRetry();
-      } else if (rules.permitsBalancing(tick) && ranking.improvesBalance(current, best)) {
+      } else if (rules.permitsBalancing(ranking.lacksSpace(current), tick)
+          && ranking.improvesBalance(current, best)) {
         moveTo(best.partition());
       }
     } else if (isLimited) {
@@ -351,7 +369,7 @@ public final class AffinityPlacement implements Placement, Watcher {
         .filter(nodeId -> !previousNodeIds.contains(nodeId))
         .forEach(delays::resetDelay);
     preferredPartition = partition;
-    nextPollPercent = PartitionRanking.LOW_SPACE_PERCENT;
+    nextPollPercent = SpaceLimits.LOW_SPACE_PERCENT;
     declareLoad();
   }
 

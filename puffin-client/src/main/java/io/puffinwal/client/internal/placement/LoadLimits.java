@@ -15,23 +15,31 @@ import java.util.Map;
  * <p>A node may reach its estimated capacity. The estimate is low for a lightly loaded node, so it
  * may also exceed its zone's mean load by one writer, unless that would saturate its event loop.
  * The one writer whose own path is slow can then leave, but all writers of a slow node cannot. An
- * idle node may always receive one writer.
+ * idle node may always receive one writer. Any other one must stay within its {@link SpaceLimits}.
  */
 final class LoadLimits {
   private final ClusterState state;
   private final Map<String, NodeLoad> polledLoads;
   private final List<Member> currentMembers;
   private final long ownKibPerSecond;
+  private final SpaceLimits space;
+  private final boolean isStalled;
 
-  /** {@code polledLoads} holds every registered node that answered, whatever its health. */
+  /**
+   * @param polledLoads holds every registered node that answered, whatever its health
+   * @param isStalled true if appends hardly commit. The destination's other writers then make room
+   */
   LoadLimits(
       ClusterState state,
       Map<String, NodeLoad> polledLoads,
       int currentPartition,
-      long ownKibPerSecond) {
+      long ownKibPerSecond,
+      boolean isStalled) {
+    this.isStalled = isStalled;
     this.state = state;
     this.polledLoads = polledLoads;
     this.ownKibPerSecond = ownKibPerSecond;
+    space = new SpaceLimits(state, polledLoads, ownKibPerSecond);
     currentMembers = state.getMembership(currentPartition).members();
   }
 
@@ -66,10 +74,11 @@ final class LoadLimits {
         long saturation = (long) (load.maxKibPerSecond() / NodeLoad.MAX_UTILIZATION);
         long meanLoad = computeMeanLoad(zoneIndex);
         long aboveMean = Math.min(meanLoad + ownKibPerSecond, saturation);
+        long loadLimit = Math.max(Math.max(load.maxKibPerSecond(), aboveMean), meanLoad);
+        long spaceLimit =
+            isStalled ? Long.MAX_VALUE : space.computeMaxKibPerSecond(member.nodeId(), load);
         limitByNodeId.put(
-            member.nodeId(),
-            Math.max(
-                Math.max(load.maxKibPerSecond(), aboveMean), Math.max(meanLoad, ownKibPerSecond)));
+            member.nodeId(), Math.max(Math.min(loadLimit, spaceLimit), ownKibPerSecond));
       }
     }
     return limitByNodeId;

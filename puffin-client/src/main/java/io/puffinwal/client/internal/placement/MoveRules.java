@@ -18,7 +18,7 @@ final class MoveRules {
   private static final int DECLARATION_TICKS = 5 * AffinityPlacement.TICKS_PER_SECOND;
 
   /** A move delays appends by less than this, so such a delay always justifies one. */
-  private static final long SEVERE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+  static final long SEVERE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
 
   /** Without a spare voter, such a delay of every commit endangers the latency target. */
   private static final long URGENT_DELAY_NANOS = Duration.ofMillis(10).toNanos();
@@ -26,10 +26,10 @@ final class MoveRules {
   private static final int MAX_URGENT_MOVE_COUNT = 2;
 
   /** Any other delay must last this long, and twice as long for each recent move. */
-  private static final long MIN_DELAYED_TICKS = 5 * AffinityPlacement.TICKS_PER_SECOND;
+  private static final long MIN_DELAYED_TICKS = 5L * AffinityPlacement.TICKS_PER_SECOND;
 
   /** The count of recent moves falls by one in this time. */
-  private static final long MOVE_DECAY_TICKS = 600 * AffinityPlacement.TICKS_PER_SECOND;
+  private static final long MOVE_DECAY_TICKS = 600L * AffinityPlacement.TICKS_PER_SECOND;
 
   private static final int MAX_RECENT_MOVE_COUNT = 7;
 
@@ -54,7 +54,7 @@ final class MoveRules {
     boolean permitsUrgentMove =
         !hasSpareVoter && tick >= restartEndTick && recentMoveCount < MAX_URGENT_MOVE_COUNT;
     return delayNanos >= (permitsUrgentMove ? URGENT_DELAY_NANOS : SEVERE_DELAY_NANOS)
-        || delayedTickCount >= MIN_DELAYED_TICKS << recentMoveCount;
+        || delayedTickCount >= (MIN_DELAYED_TICKS << recentMoveCount);
   }
 
   /** Records a move away from a node that is delayed, but works. */
@@ -79,8 +79,8 @@ final class MoveRules {
   }
 
   /** A node that has just returned lacks its writers' declarations, and so appears idle. */
-  boolean permitsBalancing(long tick) {
-    return tick >= Math.max(zoneReturnEndTick, balancingStartTick);
+  boolean permitsBalancing(boolean lacksSpace, long tick) {
+    return tick >= balancingStartTick && (lacksSpace || tick >= zoneReturnEndTick);
   }
 
   /** Records that any node has started again. */
@@ -88,9 +88,16 @@ final class MoveRules {
     balancingStartTick = tick + DECLARATION_TICKS;
   }
 
-  /** Call it once per poll. If the best of all partitions has degraded voters, zones are down. */
-  void recordOutage(Score current, Score best, long tick) {
-    if (best.degradedCount() > 0 && best.degradedCount() == current.degradedCount()) {
+  /**
+   * Call it once per poll. If the best of all partitions has degraded voters, zones are down,
+   * unless a busy client has only missed their responses.
+   *
+   * @param degradedCount as in {@link #improvesHealth}
+   */
+  void recordOutage(Score current, Score best, int degradedCount, long tick) {
+    if (degradedCount > 0
+        && best.degradedCount() > 0
+        && best.degradedCount() == current.degradedCount()) {
       expectReturn(best.degradedCount(), tick);
     }
   }

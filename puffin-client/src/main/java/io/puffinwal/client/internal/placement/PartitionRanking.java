@@ -5,19 +5,18 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.NodeLoad;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Compares partitions by the results of one poll. Immutable. */
 final class PartitionRanking {
-  /** Above this share of its capacity, a node's retained records count against it. */
-  static final int LOW_SPACE_PERCENT = 40;
-
   /**
-   * Each such step above {@link #LOW_SPACE_PERCENT} costs as much as one writer like this one. So a
-   * lone writer leaves a node long before it is full, when a roll could not commit its records in
-   * flight, but a new, empty node does not attract all writers of a well-filled cluster.
+   * Each such step above {@link SpaceLimits#LOW_SPACE_PERCENT} costs as much as one writer like
+   * this one. So a lone writer leaves a node long before it is full, when a roll could not commit
+   * its records in flight, but a new, empty node does not attract all writers of a well-filled
+   * cluster.
    */
   private static final int PERCENT_PER_WRITER = 15;
 
@@ -60,7 +59,7 @@ final class PartitionRanking {
       if (load == null) {
         degradedCount++;
       } else {
-        int excessPercent = Math.max(0, load.livePercent() - LOW_SPACE_PERCENT);
+        int excessPercent = Math.max(0, load.livePercent() - SpaceLimits.LOW_SPACE_PERCENT);
         cost += load.otherKibPerSecond() + ownKibPerSecond * excessPercent / PERCENT_PER_WRITER;
       }
     }
@@ -69,27 +68,48 @@ final class PartitionRanking {
 
   /**
    * Returns the best score of the partitions that pass {@code filter}, of which there must be one.
-   * Ties go to the first one from {@code firstPartition}.
+   * Ties go to the one that keeps most nodes of {@code currentPartition}, so that a zone that is
+   * down returns to an even load, and then to the first one from {@code firstPartition}.
    */
-  Score findBest(int firstPartition, IntPredicate filter) {
+  Score findBest(int currentPartition, int firstPartition, IntPredicate filter) {
     int partitionCount = state.partitions().size();
     return IntStream.range(0, partitionCount)
         .map(offset -> (firstPartition + offset) % partitionCount)
         .filter(filter)
         .mapToObj(this::computeScore)
-        .min(SCORE_ORDER)
+        .min(SCORE_ORDER.thenComparingInt(score -> countChanges(currentPartition, score)))
         .orElseThrow();
+  }
+
+  private int countChanges(int currentPartition, Score score) {
+    List<Member> currentMembers = state.getMembership(currentPartition).members();
+    List<Member> members = state.getMembership(score.partition).members();
+    int changeCount = 0;
+    for (int index = 0; index < members.size(); index++) {
+      String nodeId = members.get(index).targetNodeId();
+      changeCount += nodeId.equals(currentMembers.get(index).targetNodeId()) ? 0 : 1;
+    }
+    return changeCount;
   }
 
   /**
    * Returns true if moving from {@code current} to {@code best} evens out the nodes' costs. Each
-   * such move lowers the sum of their squares, so the moves come to an end.
+   * such move lowers the sum of their squares, so the moves come to an end. While a zone is down,
+   * writers avoid slow nodes, and only a lack of space overrules that.
    */
   boolean improvesBalance(Score current, Score best) {
     double minGain =
         Math.max(ownKibPerSecond / 2.0, MIN_RELATIVE_GAIN * current.cost / state.zones().size());
-    return current.degradedCount == 0
-        && best.degradedCount == 0
+    return current.degradedCount == best.degradedCount
+        && (current.degradedCount == 0 || lacksSpace(current))
         && current.cost - best.cost > minGain;
+  }
+
+  /** Returns true if a node of this client's partition is nearly full, or will be. */
+  boolean lacksSpace(Score current) {
+    SpaceLimits space = new SpaceLimits(state, loadByNodeId, ownKibPerSecond);
+    return state.getMembership(current.partition).members().stream()
+        .map(Member::nodeId)
+        .anyMatch(space::lacksSpace);
   }
 }

@@ -48,7 +48,7 @@ final class PartitionRankingTest {
     }
     PartitionRanking ranking = new PartitionRanking(state, loads, 1024);
     PartitionRanking.Score current = ranking.computeScore(0);
-    PartitionRanking.Score best = ranking.findBest(0, partition -> true);
+    PartitionRanking.Score best = ranking.findBest(0, 0, partition -> true);
 
     assertThat(best.degradedCount()).isEqualTo(current.degradedCount()).isEqualTo(1);
     assertThat(ranking.improvesBalance(current, best)).isFalse();
@@ -71,7 +71,8 @@ final class PartitionRankingTest {
                 loads.put(nodeId, new NodeLoad((long) count * WRITER_KIB_PER_SECOND, 0, false, 0)));
         PartitionRanking ranking = new PartitionRanking(state, loads, WRITER_KIB_PER_SECOND);
         PartitionRanking.Score current = ranking.computeScore(partitionByWriter[writer]);
-        PartitionRanking.Score best = ranking.findBest(writer, partition -> true);
+        PartitionRanking.Score best =
+            ranking.findBest(partitionByWriter[writer], writer, partition -> true);
         if (ranking.improvesBalance(current, best)) {
           partitionByWriter[writer] = best.partition();
           hasMoved = true;

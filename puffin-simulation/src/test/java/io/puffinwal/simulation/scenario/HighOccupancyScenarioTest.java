@@ -1,0 +1,139 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.PlacementPolicy;
+import io.puffinwal.protocol.message.FrameAck;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import io.puffinwal.storage.StoreStatistics;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
+
+/**
+ * Six writers retain records that take 75% of two nodes per zone. As during compaction, each node's
+ * acknowledgements are a few milliseconds late at random times.
+ */
+@Tag("slow")
+class HighOccupancyScenarioTest extends AffinityScenario {
+  private static final int RETENTION_SECONDS = 30;
+
+  @BeforeEach
+  void fillNodes() {
+    capacityBytes = 16 << 20;
+    recordBytes = 3350;
+    startWriters(2, 6, 64, PlacementPolicy.AFFINITY);
+    clients.forEach(client -> client.listWriters().forEach(this::startTruncating));
+    runMillis(RETENTION_SECONDS * 1000 + 5000);
+    assertThat(cluster.listNodes()).allMatch(node -> getLivePercent(node) >= 70);
+    cluster.listNodes().forEach(this::startDelayBursts);
+  }
+
+  @RepeatedTest(2)
+  void nothingMovesWithoutAFault() {
+    long rollCount = countRolls();
+
+    runMillis(60_000);
+
+    assertThat(countRolls()).isEqualTo(rollCount);
+  }
+
+  @RepeatedTest(2)
+  void zoneOutageAndReturnRefuseAndMoveNothing() {
+    long rollCount = countRolls();
+    List<SimulatedNode> zoneNodes = List.of(getVoter(ZONE_B), getSpare(ZONE_B));
+
+    zoneNodes.forEach(SimulatedNode::crash);
+    runMillis(40_000);
+    zoneNodes.forEach(SimulatedNode::start);
+    runMillis(40_000);
+
+    assertThat(countPath(RarePath.APPEND_STORAGE_FULL)).isZero();
+    assertThat(countRolls()).isEqualTo(rollCount);
+  }
+
+  /** A fourth writer would fill the other node of its zone. */
+  @RepeatedTest(2)
+  void slowNodeDuringAZoneOutageRefusesNothing() {
+    isolateZone(ZONE_B);
+
+    delayAppendResponses(getVoter(ZONE_C), () -> 20);
+    runMillis(40_000);
+
+    assertThat(countPath(RarePath.APPEND_STORAGE_FULL)).isZero();
+  }
+
+  /** One writer's acknowledgements are lost, which makes it the fourth one of the other node. */
+  @RepeatedTest(2)
+  void writersLeaveANodeThatFillsDuringAZoneOutage() {
+    isolateZone(ZONE_B);
+    runMillis(2000);
+    long rollCount = countRolls();
+    String nodeId =
+        observeNodesByClient().get(clients.getFirst().getProcess().getHost().name()).stream()
+            .filter(id -> cluster.getNode(id).getHost().zoneIndex() == ZONE_C)
+            .findFirst()
+            .orElseThrow();
+
+    dropMessages(
+        matchReceiver(clients.getFirst())
+            .and(delivery -> delivery.message() instanceof FrameAck)
+            .and(delivery -> delivery.sender().getHost().name().equals(nodeId)));
+    runMillis(40_000);
+
+    assertThat(countRolls()).isGreaterThan(rollCount);
+    assertThat(countPath(RarePath.APPEND_STORAGE_FULL)).isZero();
+  }
+
+  /** The zone's other node cannot hold everything, so it fills, and the other zones must not. */
+  @RepeatedTest(2)
+  void nodeReplacementRefusesNothing() {
+    SimulatedNode node = getVoter(ZONE_A);
+
+    node.crash();
+    runMillis(15_000);
+    node.wipeDisk();
+    node.start();
+    runMillis(80_000);
+
+    assertThat(countPath(RarePath.APPEND_STORAGE_FULL)).isZero();
+    assertThat(cluster.getOperator().findHealthProblem()).isNull();
+  }
+
+  private static long getLivePercent(SimulatedNode node) {
+    StoreStatistics statistics = node.getStore().getStatistics();
+    return 100 * statistics.liveBytes() / statistics.capacityBytes();
+  }
+
+  private void startTruncating(SimulatedWriter writer) {
+    ArrayDeque<Long> endSequences = new ArrayDeque<>();
+    writer
+        .getClient()
+        .getProcess()
+        .schedulePeriodically(
+            Duration.ofSeconds(1),
+            () -> {
+              endSequences.add(writer.getCommittedEndSequence());
+              if (endSequences.size() > RETENTION_SECONDS) {
+                writer.truncateLog(endSequences.remove());
+              }
+            });
+  }
+
+  private void startDelayBursts(SimulatedNode node) {
+    AtomicLong delayMillis = new AtomicLong();
+    delayAppendResponses(node, delayMillis::get);
+    clients
+        .getFirst()
+        .getProcess()
+        .schedulePeriodically(
+            Duration.ofMillis(300),
+            () -> delayMillis.set(scheduler.getRandom().drawChance(0.2) ? 7 : 0));
+  }
+}
