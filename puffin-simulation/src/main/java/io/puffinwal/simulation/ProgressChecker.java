@@ -1,7 +1,9 @@
 package io.puffinwal.simulation;
 
 import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.LogRange;
+import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
@@ -66,6 +68,7 @@ public final class ProgressChecker {
     waitUntilResolved(this::findPendingCall);
     SimulatedClient client =
         cluster.startClient(0, builder -> builder.setOperationTimeout(TIMEOUT.dividedBy(2)));
+    cluster.listClients().forEach(ProgressChecker::checkIdleWriters);
     if (!mayBeFull) {
       waitForAllVoters();
       checkSurvivingWriters(client);
@@ -141,9 +144,29 @@ public final class ProgressChecker {
     return null;
   }
 
+  /** A writer learns of space from a commit, so it may report a lack only of a pending append. */
+  private static void checkIdleWriters(SimulatedClient client) {
+    for (SimulatedWriter writer : List.copyOf(client.listWriters())) {
+      BackpressureException previousRefusal = writer.getLastRefusal();
+      if (writer.getPendingCount() == 0
+          && writer.appendRecord(8) == null
+          && writer.getLastRefusal() instanceof StorageFullException refusal
+          && !refusal.equals(previousRefusal)) {
+        throw new Violation(Invariant.PROGRESS, writer + " is full without an append", refusal);
+      }
+    }
+  }
+
   private void appendWithAllWriters() {
     for (SimulatedClient client : cluster.listClients()) {
       List.copyOf(client.listWriters()).forEach(writer -> writer.appendRecord(8));
+    }
+    waitUntilResolved(this::findPendingAppend);
+    // Only a commit ends backpressure, so a writer that refuses now would refuse for good.
+    for (SimulatedClient client : cluster.listClients()) {
+      for (SimulatedWriter writer : List.copyOf(client.listWriters())) {
+        writer.waitForCapacity(8);
+      }
     }
     waitUntilResolved(this::findPendingAppend);
   }

@@ -99,6 +99,31 @@ class FullMajorityScenarioTest extends Scenario {
     reconnectZone.run();
   }
 
+  /** The first vote of a poll finds the other voters' earlier votes, which are still full. */
+  @RepeatedTest(SEED_COUNT)
+  void writerAcceptsAppendsIfAPollFindsSpaceBetweenAnAppendAndItsFlush() {
+    SimulatedWriter writer = fillZonesBAndC();
+    startTail();
+    commitRecords(writer, 1);
+    runMillis(1000);
+    writer.getClient().getProcess().pause();
+    addSpace();
+    waitUntil(() -> cluster.listNodes().stream().noneMatch(node -> node.getStore().isFull()));
+    HeldMessages votes =
+        holdMessages(matchType(MessageType.APPEND_RESPONSE).and(matchReceiver(writer.getClient())));
+    writer.getClient().getProcess().resume();
+    waitUntil(() -> votes.getCount() == 3);
+
+    // Zone A would refuse the record for its peers, and that retry would hide the race.
+    dropMessages(matchSender(writer.getClient()).and(matchReceiverZones(ZONE_A)));
+    // The append precedes the votes, and its flush follows them.
+    scheduler.schedule(0, () -> sendRecords(writer, 1));
+    votes.release();
+    waitUntil(() -> writer.getPendingCount() == 0);
+
+    commitRecords(writer, 1);
+  }
+
   @RepeatedTest(SEED_COUNT)
   void tailAtTheHolderReceivesARecordThatNeedsARelay() {
     assertTailReceivesRelayedRecord(ZONE_A);

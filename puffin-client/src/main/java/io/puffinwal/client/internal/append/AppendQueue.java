@@ -91,7 +91,6 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   private long segmentStart;
   private long tombstoneGeneration;
   private LeaseGroup leaseGroup = LeaseGroup.NONE;
-  private boolean isStorageFull;
   private @Nullable OutcomeBacklog outcomeBacklog;
   private @Nullable PuffinException stopCause;
 
@@ -107,7 +106,13 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   /** Null unless a new record may be sent at once, so the live path tests nothing else. */
   private @Nullable FrameBuilder directFrames;
 
-  /** The limit that is the cause of {@code isStorageFull}, or 0. Guarded by this. */
+  /**
+   * The sequence after the accepted append that the nodes lack space for, or 0. Its commit ends
+   * {@link #isStorageFull}, whether or not it is observed. Guarded by this.
+   */
+  private long storageFullEnd;
+
+  /** The limit that is the cause of {@link #isStorageFull}, or 0. Guarded by this. */
   private long exceededLimitBytes;
 
   /** Used only on the event loop. */
@@ -266,7 +271,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   public synchronized boolean hasCapacity(int payloadBytes) {
     int memoryBytes = payloadBytes + MemoryBudget.OVERHEAD_BYTES_PER_APPEND;
     return stopCause != null
-        || (!isStorageFull
+        || (!isStorageFull()
             && countPendingAppends() < maxPendingCount
             && context.budget().hasCapacity(memoryBytes, getPendingBytes()));
   }
@@ -302,7 +307,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** Thread-safe. */
   public synchronized boolean isStorageFull() {
-    return isStorageFull;
+    return commits.getCommittedEnd() < storageFullEnd;
   }
 
   public LogName getName() {
@@ -328,14 +333,14 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** Returns what an append would throw while {@link #isStorageFull}. Thread-safe. */
   public synchronized Optional<StorageFullException> getStorageFullCause() {
-    if (!isStorageFull) {
-      return Optional.empty();
-    }
+    return isStorageFull() ? Optional.of(createStorageFullException()) : Optional.empty();
+  }
+
+  private StorageFullException createStorageFullException() {
     String name = commits.getName().toString();
-    return Optional.of(
-        exceededLimitBytes == 0
-            ? new StorageFullException(name)
-            : new StorageFullException(name, exceededLimitBytes));
+    return exceededLimitBytes == 0
+        ? new StorageFullException(name)
+        : new StorageFullException(name, exceededLimitBytes);
   }
 
   /** Returns true if an uncommitted append is, or has been, in a frame. */
@@ -573,12 +578,13 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     exceededLimitBytes = limitBytes;
   }
 
+  /** Records whether the nodes lack space for the oldest pending append, if there is one. */
   void setStorageFull(boolean newIsFull) {
     synchronized (this) {
-      if (isStorageFull == newIsFull) {
+      if (isStorageFull() == newIsFull) {
         return;
       }
-      isStorageFull = newIsFull;
+      storageFullEnd = newIsFull ? Math.min(commits.getCommittedEnd() + 1, acceptedEnd) : 0;
       directFrames = null;
     }
     notifyCapacityWaiters();
@@ -621,7 +627,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     if (backlogCount > 0) {
       commits.observeNextCommit();
     } else {
-      boolean isAccepting = stopCause == null && !isStorageFull && heldStart == NO_HOLD;
+      boolean isAccepting = stopCause == null && !isStorageFull() && heldStart == NO_HOLD;
       directFrames = permitsDirect && isAccepting ? frames : null;
     }
     return (int) (getInFlightBytes() - previousInFlightBytes);
@@ -723,13 +729,13 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   private void reserveCapacity(int memoryBytes) {
     MemoryBudget budget = context.budget();
     boolean isQueueFull = countPendingAppends() >= maxPendingCount;
-    if (!isStorageFull && !isQueueFull && budget.tryReserve(memoryBytes, getPendingBytes())) {
+    if (isStorageFull()) {
+      throw createStorageFullException();
+    }
+    if (!isQueueFull && budget.tryReserve(memoryBytes, getPendingBytes())) {
       return;
     }
     String name = commits.getName().toString();
-    if (isStorageFull) {
-      throw getStorageFullCause().orElseThrow();
-    }
     throw isQueueFull
         ? new QueueFullException(name, "maxPendingAppendsPerLog", maxPendingCount)
         : new QueueFullException(name, "maxPendingBytesPerIoThread", budget.getLimitBytes());
@@ -768,7 +774,6 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   }
 
   private void handleCommit() {
-    setStorageFull(false);
     listener.handleQueueChange();
     if (doesBacklogFillWindow()) {
       context.trigger().handleFullWindow(maxInFlightCount);

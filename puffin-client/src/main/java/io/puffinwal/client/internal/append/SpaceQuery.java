@@ -47,7 +47,6 @@ final class SpaceQuery extends SegmentQuery {
         segment.queue().setExceededLimitBytes(vote.response().exceededLimitBytes());
       }
     }
-    // Only a commit is sure to clear the flag, so it is set only while an append is pending.
     if (fullZones != 0 && segment.queue().hasBacklog()) {
       segment.queue().setStorageFull(!route.isQuorum(route.getResponsiveZones() & ~fullZones));
     }
