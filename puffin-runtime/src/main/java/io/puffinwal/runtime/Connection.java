@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Messages sent after closing are discarded. Safety never depends on delivery or order.
  */
 public interface Connection {
+  /** See {@link #getExpiryMillis}. */
+  long NO_EXPIRY = Long.MAX_VALUE;
+
   /**
    * Queues {@code message}, whatever the queue's size; senders check {@link #getQueuedBytes}. The
    * buffer of a {@code Records} message may be retained, and must not be modified afterwards.
@@ -62,6 +65,14 @@ public interface Connection {
 
   /** Returns the authenticated name of the other end, or null on a plaintext connection. */
   @Nullable String getPrincipal();
+
+  /**
+   * Returns the earliest wall clock time at which either end may close this outgoing connection
+   * because a certificate expires, or {@link #NO_EXPIRY}. Valid once a message has arrived.
+   */
+  default long getExpiryMillis() {
+    return NO_EXPIRY;
+  }
 
   /** Returns the host at the other end of an accepted connection. */
   String getRemoteHost();

@@ -24,4 +24,13 @@ public interface ChannelListener {
 
   /** Reports a completed handshake. */
   default void handleConnect(NodeChannel channel) {}
+
+  /**
+   * Reports that the channel continues on a new connection, without a disconnect. Subscriptions
+   * have ended, and pending requests are still answered. R29: the previous connection has answered
+   * a ping that followed the new one's handshake.
+   */
+  default void handleRenewal(NodeChannel channel) {
+    handleConnect(channel);
+  }
 }

@@ -1,5 +1,6 @@
 package io.puffinwal.runtime.rpc;
 
+import java.util.function.Function;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connection of one traffic class to one node. It connects on first use, verifies the node's
- * identity, detects silence and reconnects with backoff. Not thread-safe.
+ * identity, detects silence and reconnects with backoff. Its {@link NodePool} has the connection
+ * replaced before a certificate expires. Not thread-safe.
  *
  * <p>Even request ids belong to {@link #request}. Odd ones are stream ids that the caller chooses,
  * whose responses go to the {@link ChannelListener}. Timeouts count ticks instead of elapsed time,
@@ -61,6 +63,7 @@ public final class NodeChannel {
   private static final int PACKET_LOSS_TICKS = 14;
 
   private static final int UNUSED_TICKS = 20;
+  private static final Duration RENEWAL_PING_TIMEOUT = TICK.multipliedBy(DISCONNECT_TICKS);
 
   /** An eviction after this long counts as the first one. */
   private static final int EVICTION_RESET_TICKS = 200;
@@ -99,6 +102,12 @@ public final class NodeChannel {
 
   /** Refused by a starting node. The next attempt repeats the hello on the same connection. */
   private @Nullable Session refusedSession;
+
+  /** Replaced by a renewal, and open until its requests have ended. */
+  private @Nullable Session drainingSession;
+
+  /** The requests below this id were sent before the last renewal. */
+  private long drainingEndRequestId;
 
   private @Nullable Failure lastFailure;
   private OptionalLong lastStallNanos = OptionalLong.empty();
@@ -298,10 +307,21 @@ public final class NodeChannel {
   /** Connects unless the channel is connected, closed or in backoff. */
   public void connect() {
     if (session == null && !isClosed && tick >= reconnectTick) {
-      session = refusedSession == null ? new Session() : refusedSession;
+      session = refusedSession == null ? new Session(this::openConnection) : refusedSession;
       refusedSession = null;
       session.sendHello();
     }
+  }
+
+  private Connection openConnection(ConnectionListener connectionListener) {
+    return network.connect(address, hello.trafficClass(), connectionListener);
+  }
+
+  /** Returns null while the channel is not connected, unresponsive or draining a connection. */
+  @Nullable ConnectionRenewal findRenewal() {
+    return session != null && session.isVerified && isResponsive() && drainingSession == null
+        ? session.renewal
+        : null;
   }
 
   /**
@@ -325,7 +345,11 @@ public final class NodeChannel {
   /** Expires requests, probes a silent node and reconnects after a failure. */
   public void advanceTick() {
     tick++;
+    if (drainingSession != null && listRequestsBelow(drainingEndRequestId).isEmpty()) {
+      closeDrainingSession();
+    }
     if (session != null) {
+      session.renewal.advanceTick();
       session.checkLiveness();
     } else if (lastFailure != null && (!isNodeRetired || tick % KEEPALIVE_TICKS == 0)) {
       connect();
@@ -388,13 +412,29 @@ public final class NodeChannel {
     if (session != refusedSession) {
       session.connection.close();
     }
+    session.renewal.cancelAttempt();
     session = null;
+    closeDrainingSession();
     delayReconnect(reconnectBackoff);
-    List<PendingRequest> failed = new ArrayList<>(pendingRequests.values());
+    List<PendingRequest> failed = listRequestsBelow(nextRequestId);
     pendingRequests = new LongObjectHashMap<>();
-    failed.sort(Comparator.comparingLong(PendingRequest::requestId));
     failed.forEach(request -> request.callback.accept(cause));
     listener.handleDisconnect(this, cause);
+  }
+
+  private void closeDrainingSession() {
+    if (drainingSession != null) {
+      drainingSession.connection.close();
+      drainingSession = null;
+    }
+  }
+
+  /** Returns the pending requests below {@code endRequestId}, oldest first. */
+  private List<PendingRequest> listRequestsBelow(long endRequestId) {
+    return pendingRequests.values().stream()
+        .filter(request -> request.requestId < endRequestId)
+        .sorted(Comparator.comparingLong(PendingRequest::requestId))
+        .toList();
   }
 
   private void delayReconnect(Backoff backoff) {
@@ -432,8 +472,9 @@ public final class NodeChannel {
   }
 
   /** One connection attempt and its lifetime. Events of an abandoned session are ignored. */
-  private final class Session implements ConnectionListener {
+  private final class Session implements ConnectionListener, ConnectionRenewal.Owner {
     private final Connection connection;
+    private final ConnectionRenewal renewal;
     private boolean isVerified;
     private boolean hasSubscribed;
     private boolean isAwaitingResponse;
@@ -448,8 +489,34 @@ public final class NodeChannel {
     /** Ticks since the unanswered ping or hello was sent, or -1. */
     private int pingAgeTicks;
 
-    Session() {
-      connection = network.connect(address, hello.trafficClass(), this);
+    Session(Function<ConnectionListener, Connection> connector) {
+      connection = connector.apply(this);
+      renewal = new ConnectionRenewal(loop, connection, hello, this);
+    }
+
+    @Override
+    public Connection openConnection(ConnectionListener successorListener) {
+      return NodeChannel.this.openConnection(successorListener);
+    }
+
+    @Override
+    public void requestPing(Consumer<Message> callback) {
+      request(new Ping(), RENEWAL_PING_TIMEOUT, callback);
+    }
+
+    @Override
+    public ConnectionListener adoptConnection(Connection successor) {
+      // The node has handled all earlier messages of this connection when it answers.
+      requestPing(response -> {});
+      drainingSession = this;
+      drainingEndRequestId = nextRequestId;
+      Session next = new Session(unused -> successor);
+      next.isVerified = true;
+      next.isAwaitingResponse = true;
+      next.pingAgeTicks = -1;
+      session = next;
+      listener.handleRenewal(NodeChannel.this);
+      return next;
     }
 
     /** Requests follow the hello at once: a node executes none after it refuses the hello. */
@@ -494,10 +561,14 @@ public final class NodeChannel {
 
     @Override
     public void handleMessage(long requestId, Message message) {
-      if (session != this) {
+      if (session != this && drainingSession != this) {
         return;
       }
       if (requestId == 0 && message instanceof Failure failure) {
+        if (drainingSession == this) {
+          handleClose(failure.description());
+          return;
+        }
         boolean isEvicted = isVerified && failure.code() == Failure.Code.UNAVAILABLE;
         boolean isUnused =
             !hasSubscribed && pendingRequests.isEmpty() && tick - lastSendTick >= UNUSED_TICKS;
@@ -570,6 +641,11 @@ public final class NodeChannel {
         disconnect(createFailure(cause));
       } else if (refusedSession == this) {
         refusedSession = null;
+      } else if (drainingSession == this) {
+        closeDrainingSession();
+        List<PendingRequest> failed = listRequestsBelow(drainingEndRequestId);
+        failed.forEach(request -> pendingRequests.remove(request.requestId));
+        failed.forEach(request -> request.callback.accept(createFailure(cause)));
       }
     }
   }

@@ -56,6 +56,26 @@ public final class NodePool {
       channel.limitQueue(freeBytes);
       channel.advanceTick();
     }
+    startNextRenewal(channels);
+  }
+
+  /** Renews one connection at a time, the most overdue first. */
+  private void startNextRenewal(List<NodeChannel> channels) {
+    ConnectionRenewal next = null;
+    long dueMillis = loop.getWallClockMillis();
+    for (NodeChannel channel : channels) {
+      ConnectionRenewal renewal = channel.findRenewal();
+      if (renewal != null && renewal.isRunning()) {
+        return;
+      }
+      if (renewal != null && renewal.getDueMillis() < dueMillis) {
+        next = renewal;
+        dueMillis = renewal.getDueMillis();
+      }
+    }
+    if (next != null) {
+      next.startAttempt();
+    }
   }
 
   /**

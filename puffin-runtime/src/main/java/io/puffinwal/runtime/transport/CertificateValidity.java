@@ -34,7 +34,7 @@ public record CertificateValidity(String subject, Instant notBefore, Instant not
   /** Returns {@link #ofChain} for the other end of a completed handshake. */
   public static CertificateValidity ofPeer(SSLSession session) throws SSLPeerUnverifiedException {
     return ofChain(
-        Arrays.stream(session.getPeerCertificates()).map(X509Certificate.class::cast).toList());
+        TlsContexts.getPeerChain(session));
   }
 
   public boolean isValidAt(Instant time) {

@@ -63,6 +63,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean isReading;
   private int inFlightBytes;
   private long writtenBytes;
+  private long expiryMillis = NO_EXPIRY;
 
   NettyConnection(
       IoLoop loop,
@@ -255,6 +256,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public @Nullable String getPrincipal() {
     return principal;
+  }
+
+  void setExpiryMillis(long expiryMillis) {
+    this.expiryMillis = expiryMillis;
+  }
+
+  @Override
+  public long getExpiryMillis() {
+    return expiryMillis;
   }
 
   @Override

@@ -30,6 +30,7 @@ final class OffloadedConnection implements Connection {
   private final AtomicLong queuedBytes = new AtomicLong();
 
   private volatile @Nullable String principal;
+  private volatile long expiryMillis = NO_EXPIRY;
   private volatile boolean wasInRetransmissionBackoff;
 
   // Confined to the owner.
@@ -126,6 +127,11 @@ final class OffloadedConnection implements Connection {
   }
 
   @Override
+  public long getExpiryMillis() {
+    return expiryMillis;
+  }
+
+  @Override
   public String getRemoteHost() {
     return remoteHost;
   }
@@ -189,6 +195,7 @@ final class OffloadedConnection implements Connection {
     public void handleMessage(long requestId, Message message) {
       wasInRetransmissionBackoff = false;
       principal = getSocket().getPrincipal();
+      expiryMillis = getSocket().getExpiryMillis();
       if (message instanceof Records records) {
         RecordBatch batch = records.records();
         ByteBuf data = copyBytes(batch.data());

@@ -1,5 +1,7 @@
 package io.puffinwal.runtime.transport;
 
+import java.util.Arrays;
+import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslContextOption;
@@ -54,6 +56,11 @@ public final class TlsContexts {
   /** Returns the principal of the other end of a completed handshake. */
   public static String getPeerPrincipal(SSLSession session) throws SSLPeerUnverifiedException {
     return TlsMaterial.getPrincipal((X509Certificate) session.getPeerCertificates()[0]);
+  }
+
+  /** Returns the certificates that the other end of a completed handshake has presented. */
+  public static List<X509Certificate> getPeerChain(SSLSession session) throws SSLPeerUnverifiedException {
+    return Arrays.stream(session.getPeerCertificates()).map(X509Certificate.class::cast).toList();
   }
 
   public TlsSettings getSettings() {

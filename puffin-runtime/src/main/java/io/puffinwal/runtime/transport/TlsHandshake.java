@@ -1,5 +1,8 @@
 package io.puffinwal.runtime.transport;
 
+import java.security.cert.X509Certificate;
+import java.util.stream.Stream;
+import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.puffinwal.runtime.Connection;
@@ -31,9 +34,11 @@ final class TlsHandshake {
           connection.closeWithCause(cause);
         };
     TlsSettings settings = files.getSettings();
+    List<X509Certificate> ownChain = files.getMaterial().chain();
     CertificateValidity ownValidity = files.getMaterial().getChainValidity();
-    Consumer<String> onAuthenticated =
-        principal -> {
+    Consumer<List<X509Certificate>> onAuthenticated =
+        peerChain -> {
+          String principal = TlsMaterial.getPrincipal(peerChain.get(0));
           if (Instant.now().isAfter(ownValidity.notAfter())) {
             // A server refuses a resumed session without an alert that would name the cause.
             onFailure.accept(
@@ -41,6 +46,7 @@ final class TlsHandshake {
                     + "this process's certificate has expired: "
                     + ownValidity);
           } else if (settings.isNodePrincipal(principal)) {
+            connection.setExpiryMillis(findNextExpiryMillis(ownChain, peerChain));
             connection.establish(principal, null);
           } else {
             onFailure.accept(
@@ -50,6 +56,17 @@ final class TlsHandshake {
           }
         };
     addHandler(channel, handler, statistics, onAuthenticated, onFailure);
+  }
+
+  /** Counts every presented certificate, because the other end's validated path is unknown. */
+  private static long findNextExpiryMillis(
+      List<X509Certificate> ownChain, List<X509Certificate> peerChain) {
+    long nowMillis = System.currentTimeMillis();
+    return Stream.concat(ownChain.stream(), peerChain.stream())
+        .mapToLong(certificate -> certificate.getNotAfter().toInstant().toEpochMilli())
+        .filter(expiryMillis -> expiryMillis > nowMillis)
+        .min()
+        .orElse(nowMillis);
   }
 
   static void startIncoming(
@@ -76,7 +93,7 @@ final class TlsHandshake {
         channel,
         handler,
         statistics,
-        principal -> connection.establish(principal, acceptor),
+        peerChain -> connection.establish(TlsMaterial.getPrincipal(peerChain.get(0)), acceptor),
         onFailure);
   }
 
@@ -85,7 +102,7 @@ final class TlsHandshake {
       Channel channel,
       SslHandler handler,
       TransportStatistics statistics,
-      Consumer<String> onAuthenticated,
+      Consumer<List<X509Certificate>> onAuthenticated,
       Consumer<String> onFailure) {
     // Frames are already packed into large buffers, which the handler need not coalesce.
     handler.setWrapDataSize(0);
@@ -98,7 +115,7 @@ final class TlsHandshake {
                 statistics.recordPeerCertificate(
                     CertificateValidity.ofPeer(session), Instant.now());
                 TlsContexts.closeAtPeerExpiry(channel, session);
-                onAuthenticated.accept(TlsContexts.getPeerPrincipal(session));
+                onAuthenticated.accept(TlsContexts.getPeerChain(session));
               } else {
                 onFailure.accept(ConnectionErrors.describeError(result.cause()));
               }

@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.fault;
 
+import java.time.Duration;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.MessageType;
@@ -38,6 +39,14 @@ final class NetworkFaults {
       case CONNECTION_RESET ->
           network.resetConnections(
               end -> end.getProcess().getHost().equals(host) && random.nextBoolean());
+      case CERTIFICATE_RENEWAL -> {
+        Host holder =
+            random.nextBoolean()
+                ? host
+                : random.pickElement(cluster.listClients()).getProcess().getHost();
+        network.limitCertificate(holder, Duration.ofNanos(random.drawNanos(1000, 4000)));
+        timer.scheduleRecovery(() -> network.renewCertificate(holder, Duration.ofDays(365)));
+      }
       case DROPPED_MESSAGE_TYPE ->
           timer.scheduleRecovery(network.addDropFilter(createTypeFilter(host)));
       case DELAYED_MESSAGE_TYPE -> delayMessages(createTypeFilter(host));

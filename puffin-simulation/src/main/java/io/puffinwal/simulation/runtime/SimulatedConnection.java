@@ -39,6 +39,7 @@ public final class SimulatedConnection implements Connection {
   private long inboundBytes;
   private long lastSendNanos = -1;
   private long lastArrivalNanos;
+  private long expiryNanos = Long.MAX_VALUE;
   private boolean isArrivalPending;
   private boolean isReadQueued;
   private boolean isReadEnabled = true;
@@ -78,7 +79,27 @@ public final class SimulatedConnection implements Connection {
       network.registerOpen(server);
       process.chargeHandshake();
     }
+    client.applyCertificateExpiry();
     return client;
+  }
+
+  /** Schedules a reset at the expiry of either host's current certificate, if that is earlier. */
+  void applyCertificateExpiry() {
+    long certificateExpiryNanos =
+        Math.min(
+            network.getCertificateExpiryNanos(process.getHost()),
+            network.getCertificateExpiryNanos(peer.process.getHost()));
+    if (certificateExpiryNanos < expiryNanos) {
+      expiryNanos = certificateExpiryNanos;
+      scheduler.schedule(expiryNanos - scheduler.getNowNanos(), this::reset);
+    }
+  }
+
+  @Override
+  public long getExpiryMillis() {
+    return expiryNanos == Long.MAX_VALUE
+        ? NO_EXPIRY
+        : (scheduler.getWallClockNanos() - scheduler.getNowNanos() + expiryNanos) / 1_000_000;
   }
 
   public SimulatedProcess getProcess() {

@@ -50,6 +50,7 @@ public final class SimulatedNetwork {
   private final List<BiPredicate<Host, Host>> partitions = new ArrayList<>();
   private final List<Predicate<Delivery>> dropFilters = new ArrayList<>();
   private final Map<Host, Long> sendDelayNanosByHost = new HashMap<>();
+  private final Map<Host, Long> certificateExpiryNanosByHost = new HashMap<>();
   private NetworkProfile profile;
   private long delayEndNanos;
 
@@ -70,6 +71,27 @@ public final class SimulatedNetwork {
   /** Adds {@code delay} to the latency of everything that {@code host} sends. */
   public void setSendDelay(Host host, Duration delay) {
     sendDelayNanosByHost.put(host, delay.toNanos());
+  }
+
+  /**
+   * Makes the certificate of {@code host} expire after {@code validity}, also in its open
+   * connections, which are then reset. Handshakes do not check it.
+   */
+  public void limitCertificate(Host host, Duration validity) {
+    renewCertificate(host, validity);
+    for (SimulatedConnection connection : openConnections) {
+      connection.applyCertificateExpiry();
+    }
+  }
+
+  /** Gives later connections of {@code host} a certificate that expires after {@code validity}. */
+  public void renewCertificate(Host host, Duration validity) {
+    certificateExpiryNanosByHost.put(host, scheduler.getNowNanos() + validity.toNanos());
+  }
+
+  long getCertificateExpiryNanos(Host host) {
+    long expiryNanos = certificateExpiryNanosByHost.getOrDefault(host, Long.MAX_VALUE);
+    return expiryNanos > scheduler.getNowNanos() ? expiryNanos : Long.MAX_VALUE;
   }
 
   public void addObserver(Observer observer) {

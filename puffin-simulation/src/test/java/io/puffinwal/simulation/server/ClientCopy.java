@@ -72,6 +72,11 @@ final class ClientCopy implements EventLoop, Network {
     }
   }
 
+  /** Makes the renewal of this snapshot's old connections due. */
+  void expireCopiedConnections() {
+    copiedConnections.forEach(connection -> connection.expiryMillis = getWallClockMillis());
+  }
+
   @Override
   public Connection connect(
       String address, TrafficClass trafficClass, ConnectionListener listener) {
@@ -131,6 +136,7 @@ final class ClientCopy implements EventLoop, Network {
 
   private static final class DiscardingConnection implements Connection {
     private final ConnectionListener listener;
+    private long expiryMillis = NO_EXPIRY;
     private boolean isClosed;
 
     DiscardingConnection(ConnectionListener listener) {
@@ -160,6 +166,11 @@ final class ClientCopy implements EventLoop, Network {
     @Override
     public @Nullable String getPrincipal() {
       return null;
+    }
+
+    @Override
+    public long getExpiryMillis() {
+      return expiryMillis;
     }
 
     @Override

@@ -113,6 +113,26 @@ class RestoredWriterTest {
     assertThat(checkHistory()).containsExactly("shared", "debit", "credit", "original");
   }
 
+  /** The copy's old connections are silent, and it attempts to renew them. */
+  @Test
+  void renewalOfAConnectionDoesNotConfirmIt() {
+    openWriters(1);
+    copies.get(ORIGINAL).takeSnapshot();
+    cutLinks("copy0", "b0", "c0");
+    Runnable reconnect = cutLinks("a0", "b0", "c0", "copy1");
+    appendRecord(ORIGINAL, "original");
+    cluster.runFor(Duration.ofMillis(20));
+    copies.get(ORIGINAL).process.kill();
+
+    copies.get(RESTORED).expireCopiedConnections();
+    copies.get(RESTORED).restoreSnapshot(2, false);
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(waitForValue(appendRecord(RESTORED, "restored"))).isEqualTo(1);
+    reconnect.run();
+
+    assertThat(checkHistory()).containsExactly("shared", "restored");
+  }
+
   @Test
   void onlyCopyContinuesInItsEpoch() {
     openWriters(1);
