@@ -23,3 +23,17 @@ Connections to ZooKeeper are its library's, and are unchanged.
 ## Cost
 
 A certificate that was not renewed now stops its holder at the expiry, instead of at its next connection. Prometheus needs a rule before the upgrade.
+
+## Later: only the validated path counts
+
+2027-01-10. The timer used the earliest expiry of everything that the peer presented. A tester (a model) appended a cross-signature of the trusted authority by a retired one to every file.
+At its expiry all connections closed, and the next handshakes failed with "this process's certificate has expired" until the next reload, although a new start accepted the same files.
+
+The JDK's trust manager does not return the path that it validated. `PeerTrustManager.getPathValidity` therefore removes the certificate that expires first and validates again, until
+that fails or the leaf is first. The usual chain, whose leaf expires first, costs no further validation. The same function serves nodes, clients, the admin endpoint, ZooKeeper's connections and the warnings.
+
+| Option | Assessment |
+|---|---|
+| Stop presenting the cross-signature | Locks out peers that still trust only the retired authority |
+| Walk the issuers ourselves | A second path builder, without PKIX's constraints. It misses an intermediate that is presented twice, with two issuers |
+| Validate again when the timer fires | Right for connections, but the warnings need the time in advance |

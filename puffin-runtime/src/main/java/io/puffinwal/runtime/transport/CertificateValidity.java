@@ -23,20 +23,6 @@ public record CertificateValidity(String subject, Instant notBefore, Instant not
         certificate.getNotAfter().toInstant());
   }
 
-  /** Returns the validity of the certificate that expires first in the non-empty {@code chain}. */
-  public static CertificateValidity ofChain(Collection<X509Certificate> chain) {
-    return chain.stream()
-        .map(CertificateValidity::of)
-        .min(Comparator.comparing(CertificateValidity::notAfter))
-        .orElseThrow();
-  }
-
-  /** Returns {@link #ofChain} for the other end of a completed handshake. */
-  public static CertificateValidity ofPeer(SSLSession session) throws SSLPeerUnverifiedException {
-    return ofChain(
-        TlsContexts.getPeerChain(session));
-  }
-
   public boolean isValidAt(Instant time) {
     return !time.isBefore(notBefore) && !time.isAfter(notAfter);
   }

@@ -360,7 +360,7 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
     if (tls != null) {
       SslHandler handler = tls.getServerContext().newHandler(ALLOCATOR, helperExecutor);
       TlsHandshake.startIncoming(
-          channel, handler, acceptor, connection, statistics, refusalListener);
+          channel, handler, tls.getMaterial(), acceptor, connection, statistics, refusalListener);
     }
     configureChannel(channel, connection);
     if (tls == null) {

@@ -1,5 +1,8 @@
 package io.puffinwal.runtime.transport;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
 import io.netty.handler.ssl.ResumableX509ExtendedTrustManager;
 import java.io.IOException;
 import java.net.Socket;
@@ -84,6 +87,38 @@ public final class PeerTrustManager extends X509ExtendedTrustManager
     return trustedCertificates.get().stream()
         .filter(certificate -> CertificateValidity.of(certificate).isValidAt(now))
         .toArray(X509Certificate[]::new);
+  }
+
+  /**
+   * Returns the validity of the certificate of {@code chain} that expires first among those that
+   * its validation needs. A chain may carry others, such as a cross-signature of a trusted
+   * authority. All certificates of an untrusted chain count.
+   */
+  public CertificateValidity getPathValidity(List<X509Certificate> chain) {
+    List<X509Certificate> remaining = new ArrayList<>(chain);
+    while (true) {
+      X509Certificate first =
+          Collections.min(remaining, Comparator.comparing(X509Certificate::getNotAfter));
+      remaining.remove(first);
+      if (first.equals(chain.get(0)) || !isTrusted(remaining.toArray(X509Certificate[]::new))) {
+        return CertificateValidity.of(first);
+      }
+    }
+  }
+
+  /** The certificate of another vendor's ZooKeeper server may allow only {@code serverAuth}. */
+  private boolean isTrusted(X509Certificate[] chain) {
+    try {
+      checkClientTrusted(chain, TLS13_AUTH_TYPE);
+      return true;
+    } catch (CertificateException clientError) {
+      try {
+        checkServerTrusted(chain, TLS13_AUTH_TYPE);
+        return true;
+      } catch (CertificateException serverError) {
+        return false;
+      }
+    }
   }
 
   private X509ExtendedTrustManager createDelegate() throws CertificateException {

@@ -38,14 +38,11 @@ public final class TlsContexts {
     files.addValidator(material -> snapshot = createSnapshot(material));
   }
 
-  /**
-   * Closes {@code channel} when the certificate chain of the other end of {@code session} expires.
-   */
+  /** Closes {@code channel} at the end of {@code validity}. */
   @SuppressWarnings("FutureReturnValueIgnored") // Cancelling the timer cannot fail.
-  public static void closeAtPeerExpiry(Channel channel, SSLSession session)
-      throws SSLPeerUnverifiedException {
+  public static void closeAtExpiry(Channel channel, CertificateValidity validity) {
     Duration remaining =
-        Duration.between(Instant.now(), CertificateValidity.ofPeer(session).notAfter());
+        Duration.between(Instant.now(), validity.notAfter());
     Future<?> timer =
         channel
             .eventLoop()

@@ -34,8 +34,8 @@ final class TlsHandshake {
           connection.closeWithCause(cause);
         };
     TlsSettings settings = files.getSettings();
-    List<X509Certificate> ownChain = files.getMaterial().chain();
-    CertificateValidity ownValidity = files.getMaterial().getChainValidity();
+    TlsMaterial material = files.getMaterial();
+    CertificateValidity ownValidity = material.getChainValidity();
     Consumer<List<X509Certificate>> onAuthenticated =
         peerChain -> {
           String principal = TlsMaterial.getPrincipal(peerChain.get(0));
@@ -46,7 +46,7 @@ final class TlsHandshake {
                     + "this process's certificate has expired: "
                     + ownValidity);
           } else if (settings.isNodePrincipal(principal)) {
-            connection.setExpiryMillis(findNextExpiryMillis(ownChain, peerChain));
+            connection.setExpiryMillis(findNextExpiryMillis(material.chain(), peerChain));
             connection.establish(principal, null);
           } else {
             onFailure.accept(
@@ -55,7 +55,7 @@ final class TlsHandshake {
                         .formatted(principal, settings.nodePrincipalPrefix()));
           }
         };
-    addHandler(channel, handler, statistics, onAuthenticated, onFailure);
+    addHandler(channel, handler, material, statistics, onAuthenticated, onFailure);
   }
 
   /** Counts every presented certificate, because the other end's validated path is unknown. */
@@ -72,6 +72,7 @@ final class TlsHandshake {
   static void startIncoming(
       Channel channel,
       SslHandler handler,
+      TlsMaterial material,
       Function<Connection, ConnectionListener> acceptor,
       NettyConnection connection,
       TransportStatistics statistics,
@@ -92,6 +93,7 @@ final class TlsHandshake {
     addHandler(
         channel,
         handler,
+        material,
         statistics,
         peerChain -> connection.establish(TlsMaterial.getPrincipal(peerChain.get(0)), acceptor),
         onFailure);
@@ -101,6 +103,7 @@ final class TlsHandshake {
   private static void addHandler(
       Channel channel,
       SslHandler handler,
+      TlsMaterial material,
       TransportStatistics statistics,
       Consumer<List<X509Certificate>> onAuthenticated,
       Consumer<String> onFailure) {
@@ -112,9 +115,9 @@ final class TlsHandshake {
             result -> {
               if (result.isSuccess()) {
                 SSLSession session = handler.engine().getSession();
-                statistics.recordPeerCertificate(
-                    CertificateValidity.ofPeer(session), Instant.now());
-                TlsContexts.closeAtPeerExpiry(channel, session);
+                CertificateValidity validity = material.getPeerValidity(session);
+                statistics.recordPeerCertificate(validity, Instant.now());
+                TlsContexts.closeAtExpiry(channel, validity);
                 onAuthenticated.accept(TlsContexts.getPeerChain(session));
               } else {
                 onFailure.accept(ConnectionErrors.describeError(result.cause()));

@@ -1,5 +1,7 @@
 package io.puffinwal.runtime.transport;
 
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import io.netty.util.NetUtil;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -75,9 +77,15 @@ public record TlsMaterial(
     return chain.get(0);
   }
 
-  /** Returns the validity of the certificate in the chain that expires first. */
+  /** Returns {@link PeerTrustManager#getPathValidity} for this process's chain. */
   public CertificateValidity getChainValidity() {
-    return CertificateValidity.ofChain(chain);
+    return new PeerTrustManager(this::trustedCertificates).getPathValidity(chain);
+  }
+
+  /** Returns {@link PeerTrustManager#getPathValidity} for the other end of {@code session}. */
+  public CertificateValidity getPeerValidity(SSLSession session) throws SSLPeerUnverifiedException {
+    return new PeerTrustManager(this::trustedCertificates)
+        .getPathValidity(TlsContexts.getPeerChain(session));
   }
 
   /**

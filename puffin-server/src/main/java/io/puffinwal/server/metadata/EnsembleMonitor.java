@@ -1,5 +1,6 @@
 package io.puffinwal.server.metadata;
 
+import io.puffinwal.runtime.transport.TlsFiles;
 import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.CertificateValidity;
 import java.io.IOException;
@@ -95,15 +96,15 @@ public final class EnsembleMonitor implements AutoCloseable {
         new AtomicReference<>(new CompletableFuture<>());
   }
 
-  private final @Nullable SSLContext sslContext;
+  private final @Nullable TlsFiles tlsFiles;
   private final Map<String, PollTrigger> triggerByServer = new TreeMap<>();
   private final Map<String, List<ServerStatus>> statusesByServer = new ConcurrentSkipListMap<>();
   private final List<Thread> threads;
   private volatile boolean isFrequent;
 
   /** Starts to poll. Each server has its own thread, so a timeout delays no other's status. */
-  EnsembleMonitor(String connectString, @Nullable SSLContext sslContext) {
-    this.sslContext = sslContext;
+  EnsembleMonitor(String connectString, @Nullable TlsFiles tlsFiles) {
+    this.tlsFiles = tlsFiles;
     for (InetSocketAddress address : new ConnectStringParser(connectString).getServerAddresses()) {
       String server = Addresses.format(address.getHostString(), address.getPort());
       statusesByServer.put(server, List.of());
@@ -268,9 +269,9 @@ public final class EnsembleMonitor implements AutoCloseable {
       tcpSocket.setSoTimeout(ZooKeeperMetadataStore.OPERATION_TIMEOUT_MILLIS);
       Socket socket = tcpSocket;
       CertificateValidity certificate = null;
-      if (sslContext != null) {
-        SSLSocket sslSocket = performHandshake(sslContext, tcpSocket, name);
-        certificate = CertificateValidity.ofPeer(sslSocket.getSession());
+      if (tlsFiles != null) {
+        SSLSocket sslSocket = performHandshake(new ReloadingSslContext(tlsFiles), tcpSocket, name);
+        certificate = tlsFiles.getMaterial().getPeerValidity(sslSocket.getSession());
         socket = sslSocket;
       }
       socket.getOutputStream().write(command.getBytes(StandardCharsets.US_ASCII));

@@ -1,6 +1,6 @@
 package io.puffinwal.server.metadata;
 
-import io.puffinwal.runtime.transport.CertificateValidity;
+import io.puffinwal.runtime.transport.PeerTrustManager;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.cert.CertificateException;
@@ -38,9 +38,9 @@ final class ExpiringTrustManager extends X509ExtendedTrustManager {
                 TimeUnit.SECONDS);
   }
 
-  private final X509ExtendedTrustManager delegate;
+  private final PeerTrustManager delegate;
 
-  ExpiringTrustManager(X509ExtendedTrustManager delegate) {
+  ExpiringTrustManager(PeerTrustManager delegate) {
     this.delegate = delegate;
   }
 
@@ -89,8 +89,11 @@ final class ExpiringTrustManager extends X509ExtendedTrustManager {
     return delegate.getAcceptedIssuers();
   }
 
-  private static synchronized void addConnection(Object connection, X509Certificate[] chain) {
-    EXPIRY_BY_CONNECTION.put(connection, CertificateValidity.ofChain(List.of(chain)).notAfter());
+  private void addConnection(Object connection, X509Certificate[] chain) {
+    Instant expiry = delegate.getPathValidity(List.of(chain)).notAfter();
+    synchronized (ExpiringTrustManager.class) {
+      EXPIRY_BY_CONNECTION.put(connection, expiry);
+    }
   }
 
   private static synchronized void closeExpiredConnections() {

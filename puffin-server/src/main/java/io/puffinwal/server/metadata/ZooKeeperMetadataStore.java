@@ -67,7 +67,6 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
   private final ZnodeAccess access;
   private final @Nullable Path secretFile;
   private final @Nullable TlsFiles tlsFiles;
-  private final @Nullable SSLContext sslContext;
   private final List<CuratorCache> caches = new ArrayList<>();
 
   /** Obtains the handle, which takes a lock that Curator holds while it replaces a session. */
@@ -94,7 +93,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     secretFile = settings.secretFile();
     access = ZnodeAccess.load(secretFile);
     tlsFiles = settings.tls() == null ? null : settings.tls().loadFiles();
-    sslContext = tlsFiles == null ? null : new ReloadingSslContext(tlsFiles);
+    SSLContext sslContext = tlsFiles == null ? null : new ReloadingSslContext(tlsFiles);
     curator =
         CuratorFrameworkFactory.builder()
             .connectString(settings.connectString())
@@ -179,7 +178,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
               () -> secretFileError = access.findFileError(file), 1, 1, TimeUnit.SECONDS);
     }
     monitor =
-        new EnsembleMonitor(curator.getZookeeperClient().getCurrentConnectionString(), sslContext);
+        new EnsembleMonitor(curator.getZookeeperClient().getCurrentConnectionString(), tlsFiles);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.puffinwal.server.process;
 
+import io.puffinwal.runtime.transport.TlsMaterial;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -85,13 +86,14 @@ final class AdminServer implements AutoCloseable {
 
   private static void addHandlers(Channel channel, @Nullable TlsContexts tls, AdminRoutes routes) {
     if (tls != null) {
+      TlsMaterial material = tls.getMaterial();
       SslHandler handler = tls.getServerContext().newHandler(channel.alloc());
       handler
           .handshakeFuture()
           .addListener(
               result -> {
                 if (result.isSuccess()) {
-                  TlsContexts.closeAtPeerExpiry(channel, handler.engine().getSession());
+                  TlsContexts.closeAtExpiry(channel, material.getPeerValidity(handler.engine().getSession()));
                 }
               });
       channel.pipeline().addLast(handler);

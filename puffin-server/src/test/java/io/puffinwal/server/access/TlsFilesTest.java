@@ -239,6 +239,31 @@ class TlsFilesTest {
         .isEqualTo(CertificateValidity.of(root.certificate));
   }
 
+  @Test
+  void ignoresExpiryOfCertificatesOutsideTheValidatedPath() throws Exception {
+    Identity retired = issueIdentity("retired", null, -10, 1000);
+    X509Certificate crossSignedRoot = signKeys(root.keys, "root", retired, -10, 1).certificate;
+    X509Certificate crossSignedIntermediate =
+        signKeys(intermediate.keys, "intermediate", retired, -10, 2).certificate;
+    Files.writeString(
+        settings.certificateFile(),
+        formatPem(leaf.certificate, intermediate.certificate, crossSignedRoot));
+    TlsMaterial material = TlsMaterial.load(settings);
+    var expected = CertificateValidity.of(intermediate.certificate);
+
+    assertThat(material.chain()).contains(crossSignedRoot);
+    assertThat(material.getChainValidity()).isEqualTo(expected);
+    assertThat(
+            new PeerTrustManager(material::trustedCertificates)
+                .getPathValidity(
+                    List.of(leaf.certificate, crossSignedIntermediate, intermediate.certificate)))
+        .isEqualTo(expected);
+    assertThat(
+            new PeerTrustManager(() -> List.of(retired.certificate))
+                .getPathValidity(material.chain()))
+        .isEqualTo(CertificateValidity.of(crossSignedRoot));
+  }
+
   @ParameterizedTest
   @CsvSource({"P365D, P15D, false", "P365D, P13D, true", "P1D, PT2H, false", "P1D, PT1H, true"})
   void scalesWarningPeriodToShortLivedCertificates(
