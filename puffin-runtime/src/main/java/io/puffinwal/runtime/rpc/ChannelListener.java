@@ -19,18 +19,13 @@ public interface ChannelListener {
   /** Handles a message with a stream id, or with id 0 such as a {@link StateNotice}. */
   default void handleStreamMessage(NodeChannel channel, long streamId, Message message) {}
 
-  /** Reports that unanswered messages may be lost and that subscriptions have ended. */
+  /**
+   * Reports that unanswered messages may be lost and that subscriptions have ended. If the channel
+   * {@link NodeChannel#isConnected is connected}, it has renewed its connection, and {@link
+   * #handleConnect} follows at once.
+   */
   default void handleDisconnect(NodeChannel channel, Failure cause) {}
 
   /** Reports a completed handshake. */
   default void handleConnect(NodeChannel channel) {}
-
-  /**
-   * Reports that the channel continues on a new connection, without a disconnect. Subscriptions
-   * have ended, and pending requests are still answered. R29: the previous connection has answered
-   * a ping that followed the new one's handshake.
-   */
-  default void handleRenewal(NodeChannel channel) {
-    handleConnect(channel);
-  }
 }

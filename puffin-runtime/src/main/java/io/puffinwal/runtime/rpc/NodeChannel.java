@@ -1,6 +1,5 @@
 package io.puffinwal.runtime.rpc;
 
-import java.util.function.Function;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -515,7 +515,8 @@ public final class NodeChannel {
       next.isAwaitingResponse = true;
       next.pingAgeTicks = -1;
       session = next;
-      listener.handleRenewal(NodeChannel.this);
+      listener.handleDisconnect(NodeChannel.this, createFailure("the connection was renewed"));
+      listener.handleConnect(NodeChannel.this);
       return next;
     }
 

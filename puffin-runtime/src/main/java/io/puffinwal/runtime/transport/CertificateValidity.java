@@ -3,11 +3,6 @@ package io.puffinwal.runtime.transport;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
 
 /** The validity period of a certificate. Immutable. */
 public record CertificateValidity(String subject, Instant notBefore, Instant notAfter) {

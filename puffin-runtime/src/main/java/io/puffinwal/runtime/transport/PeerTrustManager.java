@@ -1,8 +1,5 @@
 package io.puffinwal.runtime.transport;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
 import io.netty.handler.ssl.ResumableX509ExtendedTrustManager;
 import java.io.IOException;
 import java.net.Socket;
@@ -12,6 +9,9 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;

@@ -1,7 +1,5 @@
 package io.puffinwal.runtime.transport;
 
-import java.util.Arrays;
-import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslContextOption;
@@ -12,6 +10,8 @@ import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,8 +41,7 @@ public final class TlsContexts {
   /** Closes {@code channel} at the end of {@code validity}. */
   @SuppressWarnings("FutureReturnValueIgnored") // Cancelling the timer cannot fail.
   public static void closeAtExpiry(Channel channel, CertificateValidity validity) {
-    Duration remaining =
-        Duration.between(Instant.now(), validity.notAfter());
+    Duration remaining = Duration.between(Instant.now(), validity.notAfter());
     Future<?> timer =
         channel
             .eventLoop()
@@ -56,7 +55,8 @@ public final class TlsContexts {
   }
 
   /** Returns the certificates that the other end of a completed handshake has presented. */
-  public static List<X509Certificate> getPeerChain(SSLSession session) throws SSLPeerUnverifiedException {
+  public static List<X509Certificate> getPeerChain(SSLSession session)
+      throws SSLPeerUnverifiedException {
     return Arrays.stream(session.getPeerCertificates()).map(X509Certificate.class::cast).toList();
   }
 

@@ -1,17 +1,17 @@
 package io.puffinwal.runtime.transport;
 
-import java.security.cert.X509Certificate;
-import java.util.stream.Stream;
-import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,7 +1,5 @@
 package io.puffinwal.runtime.transport;
 
-import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
 import io.netty.util.NetUtil;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -18,6 +16,8 @@ import java.util.Optional;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
 /** The validated contents of the files of {@link TlsSettings}. Immutable. */
 public record TlsMaterial(

@@ -1,8 +1,8 @@
 package io.puffinwal.server.metadata;
 
-import io.puffinwal.runtime.transport.TlsFiles;
 import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.CertificateValidity;
+import io.puffinwal.runtime.transport.TlsFiles;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;

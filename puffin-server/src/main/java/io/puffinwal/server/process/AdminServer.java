@@ -1,6 +1,5 @@
 package io.puffinwal.server.process;
 
-import io.puffinwal.runtime.transport.TlsMaterial;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,6 +20,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.SocketLimiter;
 import io.puffinwal.runtime.transport.TlsContexts;
+import io.puffinwal.runtime.transport.TlsMaterial;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -93,7 +93,8 @@ final class AdminServer implements AutoCloseable {
           .addListener(
               result -> {
                 if (result.isSuccess()) {
-                  TlsContexts.closeAtExpiry(channel, material.getPeerValidity(handler.engine().getSession()));
+                  TlsContexts.closeAtExpiry(
+                      channel, material.getPeerValidity(handler.engine().getSession()));
                 }
               });
       channel.pipeline().addLast(handler);

@@ -9,7 +9,9 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.util.ReferenceCountUtil;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.NettyRuntime;
@@ -137,6 +139,44 @@ class MutualTlsTest {
             connectUntilClose(startRuntime(expiringTls), address))) {
       assertThat(closeTime.get()).isAfter(notAfter.minusSeconds(1));
     }
+  }
+
+  @Test
+  void connectionReportsTheEarlierExpiryOfBothEnds() throws Exception {
+    Instant notAfter = Instant.now().plus(1, ChronoUnit.DAYS).truncatedTo(ChronoUnit.SECONDS);
+    TlsSettings expiringTls = authority.issueCertificate("puffin-node-a2", HOSTS, notAfter);
+    String expiringAddress = startServer(expiringTls);
+    NettyRuntime expiringNode = runtimes.getLast();
+
+    assertThat(readExpiry(startRuntime(clientTls), expiringAddress, TrafficClass.APPEND))
+        .isEqualTo(notAfter);
+    // A node's bulk connection is on another thread.
+    assertThat(readExpiry(expiringNode, startServer(nodeTls), TrafficClass.BULK))
+        .isEqualTo(notAfter);
+  }
+
+  private static Instant readExpiry(NettyRuntime client, String address, TrafficClass trafficClass)
+      throws Exception {
+    CompletableFuture<Connection> connection = new CompletableFuture<>();
+    CompletableFuture<Long> expiryMillis = new CompletableFuture<>();
+    ConnectionListener listener =
+        new ConnectionListener() {
+          @Override
+          public void handleMessage(long requestId, Message message) {
+            expiryMillis.complete(connection.join().getExpiryMillis());
+          }
+
+          @Override
+          public void handleClose(String cause) {
+            expiryMillis.completeExceptionally(new IOException(cause));
+          }
+        };
+    client.execute(
+        () -> {
+          connection.complete(client.connect(address, trafficClass, listener));
+          connection.join().send(2, new Ping());
+        });
+    return Instant.ofEpochMilli(expiryMillis.get());
   }
 
   private static CompletableFuture<Instant> connectUntilClose(NettyRuntime client, String address) {

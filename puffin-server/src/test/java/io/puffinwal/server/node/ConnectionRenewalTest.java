@@ -66,13 +66,8 @@ final class ConnectionRenewalTest {
                 List.of(Membership.createInitial(List.of("a1")))),
             new ChannelListener() {
               @Override
-              public void handleRenewal(NodeChannel renewed) {
-                events.add("renewal");
-              }
-
-              @Override
               public void handleDisconnect(NodeChannel disconnected, Failure cause) {
-                events.add("disconnect");
+                events.add(disconnected.isConnected() ? "renewal" : "disconnect");
               }
             });
     channel = pool.getChannel("a1", TrafficClass.CONTROL);

@@ -35,7 +35,9 @@ public enum Fault {
   ZONE_PARTITION(Scope.NODE),
   LINK_PARTITION(Scope.NODE),
   CONNECTION_RESET(Scope.NODE),
-  /** The certificate of a node or client is renewed, and the previous one expires within seconds. */
+  /**
+   * The certificate of a node or client is renewed, and the previous one expires within seconds.
+   */
   CERTIFICATE_RENEWAL(Scope.NODE),
   DROPPED_MESSAGE_TYPE(Scope.NODE),
   DELAYED_MESSAGE_TYPE(Scope.NODE),

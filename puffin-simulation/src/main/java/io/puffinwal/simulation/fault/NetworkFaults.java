@@ -1,6 +1,5 @@
 package io.puffinwal.simulation.fault;
 
-import java.time.Duration;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.MessageType;
@@ -10,6 +9,7 @@ import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.SimulatedNetwork;
+import java.time.Duration;
 import java.util.function.Predicate;
 
 /** Partitions, resets, and the loss or delay of one type of message. */

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
  * ones. A process that is restored from a memory snapshot cannot continue those. Not thread-safe.
  *
  * <p>Invariant: a connection is confirmed only after an earlier confirmed one has answered a ping
- * that followed its handshake, or after {@code onLoss} has run.
+ * that followed its handshake, or after {@code onLoss} has run. A renewed connection inherits the
+ * state of its predecessor, which has answered such a ping.
  */
 public final class ConnectionContinuity {
   /** As long as a channel tolerates silence. */
@@ -83,18 +84,20 @@ public final class ConnectionContinuity {
   }
 
   void handleConnect(NodeChannel channel) {
-    if (isTracking) {
+    if (!isTracking) {
+      confirmedChannels.add(channel);
+    } else if (!confirmedChannels.contains(channel) && !pingedForChannels.contains(channel)) {
       waitingChannels.add(channel);
       startRound();
-    } else {
-      confirmedChannels.add(channel);
     }
   }
 
   void handleDisconnect(NodeChannel channel) {
-    confirmedChannels.remove(channel);
-    pingedForChannels.remove(channel);
-    waitingChannels.remove(channel);
+    if (!channel.isConnected()) {
+      confirmedChannels.remove(channel);
+      pingedForChannels.remove(channel);
+      waitingChannels.remove(channel);
+    }
   }
 
   private void startRound() {
