@@ -1,5 +1,6 @@
 package io.puffinwal.cli.node;
 
+import io.puffinwal.cli.dns.FallbackResolverProvider;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.migration.ReleaseMigration;
@@ -23,6 +24,7 @@ final class StartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    FallbackResolverProvider.enableFallback();
     Optional<Throwable> failure =
         NodeSupervisor.runUntilShutdown(
             configOptions::loadConfig, WarmUp::exerciseRequestPaths, new ReleaseMigration());

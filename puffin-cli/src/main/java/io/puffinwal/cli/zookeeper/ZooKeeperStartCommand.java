@@ -3,6 +3,7 @@ package io.puffinwal.cli.zookeeper;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.puffinwal.cli.dns.FallbackResolverProvider;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.protocol.Limits;
@@ -79,6 +80,7 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    FallbackResolverProvider.enableFallback();
     AsyncLogStream logStream = AsyncLogStream.replaceStderr();
     EnsembleMember self = findSelf();
     String clientHost = listenHost == null ? self.host() : listenHost;
