@@ -70,7 +70,8 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
   @Option(
       names = "--listen-host",
       paramLabel = "HOST",
-      description = "The address for client connections. Default: this server's HOST.")
+      description =
+          "The address for client connections. Default: this server's HOST. With 0.0.0.0 or ::, the peer ports listen on all addresses too, unless HOST is a loopback address.")
   private @Nullable String listenHost;
 
   @Option(names = "--plaintext", description = "Allow a listener off loopback without TLS.")
@@ -91,6 +92,11 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
       requireLoopbackOrPlaintext(clientHost);
     } else {
       ZooKeeperServerTls.enableTls(properties, tls, self.host());
+    }
+    // Behind NAT, no interface has the address of this server's host.
+    if (InetAddress.getByName(clientHost).isAnyLocalAddress()
+        && !InetAddress.getByName(self.host()).isLoopbackAddress()) {
+      properties.setProperty("quorumListenOnAllIPs", "true");
     }
     String portKey = tls == null ? "clientPort" : "secureClientPort";
     properties.setProperty(portKey, Integer.toString(self.clientPort()));

@@ -59,8 +59,13 @@ public final class EnsembleMonitor implements AutoCloseable {
   /** Shorter than the 2 s for which a health check waits for this node. */
   private static final Duration CHECK_TIMEOUT = Duration.ofMillis(1500);
 
-  private static final Pattern DISK_PROBE_AGE =
-      Pattern.compile("zk_" + DISK_PROBE_AGE_GAUGE + "\t(\\d+)");
+  /** Earlier releases lack persistent watches. */
+  private static final Pattern UNSUPPORTED_VERSION =
+      Pattern.compile("(?:zk_version|Zookeeper version:)\\s(3\\.[0-5]\\.\\d+)");
+
+  /** A random balancer misses the leader in one of 160,000 polls at most. */
+  private static final int LEADER_ATTEMPTS_PER_SERVER = 12;
+
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
   private static final Pattern SERVING_STATE =
       Pattern.compile("(?:zk_server_state|Mode:)\\s(?:leader|follower|observer|standalone)");
@@ -86,8 +91,17 @@ public final class EnsembleMonitor implements AutoCloseable {
     }
   }
 
-  /** {@code diskProbeAgeMillis} is 0 if the server does not report it. */
-  private record Response(ServerStatus status, long diskProbeAgeMillis) {}
+  private record Response(ServerStatus status, String text) {
+    /** Returns 0 if the server does not report the gauge. */
+    long getGauge(String name) {
+      Matcher matcher = Pattern.compile("zk_" + name + "\t(\\d{1,18})").matcher(text);
+      return matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
+    }
+
+    boolean isFromLeader() {
+      return text.contains("zk_server_state\tleader");
+    }
+  }
 
   /** Lets callers start a server's next poll early, and wait for its result. */
   private static final class PollTrigger {
@@ -216,11 +230,21 @@ public final class EnsembleMonitor implements AutoCloseable {
   private List<ServerStatus> pollServer(String server) {
     InetSocketAddress name = Addresses.parse(server);
     try {
-      return Arrays.stream(InetAddress.getAllByName(name.getHostString()))
+      InetAddress[] addresses = InetAddress.getAllByName(name.getHostString());
+      int listedCount =
+          statusesByServer.entrySet().stream()
+              .mapToInt(
+                  entry ->
+                      entry.getKey().equals(server)
+                          ? addresses.length
+                          : Math.max(1, entry.getValue().size()))
+              .sum();
+      return Arrays.stream(addresses)
           .collect(
               Collectors.groupingBy(
                   Inet4Address.class::isInstance,
-                  Collectors.mapping(address -> pollAddress(server, address), Collectors.toList())))
+                  Collectors.mapping(
+                      address -> pollAddress(server, address, listedCount), Collectors.toList())))
           .values()
           .stream()
           .min(
@@ -236,7 +260,7 @@ public final class EnsembleMonitor implements AutoCloseable {
    * A leader with a stalled disk keeps its role, because its followers' acknowledgements suffice. A
    * server therefore counts only once it has completed a write that started during this poll.
    */
-  private ServerStatus pollAddress(String server, InetAddress address) {
+  private ServerStatus pollAddress(String server, InetAddress address, int listedCount) {
     long startNanos = System.nanoTime();
     for (long delayMillis = 10; ; delayMillis = Math.min(2 * delayMillis, 200)) {
       Response response = sendCommand(server, address, "mntr");
@@ -246,8 +270,11 @@ public final class EnsembleMonitor implements AutoCloseable {
         return sendCommand(server, address, "srvr").status;
       }
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-      if (error != null || response.diskProbeAgeMillis <= elapsedMillis) {
+      if (error != null) {
         return response.status;
+      }
+      if (response.getGauge(DISK_PROBE_AGE_GAUGE) <= elapsedMillis) {
+        return checkUnlistedServers(response, address, listedCount);
       }
       if (elapsedMillis >= ZooKeeperMetadataStore.OPERATION_TIMEOUT_MILLIS) {
         return ServerStatus.ofError(
@@ -258,6 +285,39 @@ public final class EnsembleMonitor implements AutoCloseable {
         return response.status;
       }
     }
+  }
+
+  /**
+   * If the connect string has fewer addresses than the ensemble has servers, only the leader knows
+   * the state of the others. A single address is probably a balancer, so it is polled until the
+   * leader answers.
+   */
+  private ServerStatus checkUnlistedServers(Response first, InetAddress address, int listedCount) {
+    String server = first.status.server();
+    long serverCount = first.getGauge("quorum_size");
+    if (listedCount >= serverCount || (listedCount > 1 && !first.isFromLeader())) {
+      return first.status;
+    }
+    Response response = first;
+    for (int count = 1; !response.isFromLeader(); count++) {
+      if (count >= LEADER_ATTEMPTS_PER_SERVER * serverCount) {
+        return ServerStatus.ofError(
+            server,
+            "it does not lead to the leader, so the state of serverCount=%d servers is unknown. List them all in zookeeper.connectString"
+                .formatted(serverCount));
+      }
+      response = sendCommand(server, address, "mntr");
+      if (response.status.isUnavailable()) {
+        return response.status;
+      }
+    }
+    long servingCount = 1 + response.getGauge("synced_followers");
+    return servingCount >= serverCount
+        ? response.status
+        : ServerStatus.ofError(
+            server,
+            "the leader reports only servingCount=%d of serverCount=%d servers"
+                .formatted(servingCount, serverCount));
   }
 
   private Response sendCommand(String server, InetAddress address, String command) {
@@ -278,13 +338,10 @@ public final class EnsembleMonitor implements AutoCloseable {
       String text =
           new String(
               socket.getInputStream().readNBytes(MAX_RESPONSE_BYTES), StandardCharsets.US_ASCII);
-      Matcher probeAge = DISK_PROBE_AGE.matcher(text);
-      return new Response(
-          parseResponse(server, certificate, text),
-          probeAge.find() ? Long.parseLong(probeAge.group(1)) : 0);
+      return new Response(parseResponse(server, certificate, text), text);
     } catch (IOException | RuntimeException e) {
       // No exception may end the thread, which would freeze the status.
-      return new Response(ServerStatus.ofError(server, address.getHostAddress() + ": " + e), 0);
+      return new Response(ServerStatus.ofError(server, address.getHostAddress() + ": " + e), "");
     }
   }
 
@@ -304,6 +361,13 @@ public final class EnsembleMonitor implements AutoCloseable {
 
   private static ServerStatus parseResponse(
       String server, @Nullable CertificateValidity certificate, String response) {
+    Matcher version = UNSUPPORTED_VERSION.matcher(response);
+    if (version.find()) {
+      return ServerStatus.ofError(
+          server,
+          "its version=%s is not supported. Upgrade it to ZooKeeper 3.6 or later"
+              .formatted(version.group(1)));
+    }
     return new ServerStatus(
         server,
         SERVING_STATE.matcher(response).find()
