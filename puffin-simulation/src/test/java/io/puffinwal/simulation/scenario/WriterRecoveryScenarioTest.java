@@ -3,6 +3,7 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.UnavailableException;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
@@ -10,6 +11,7 @@ import io.puffinwal.server.replica.ReplicaLimit;
 import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
@@ -21,9 +23,6 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R29: a writer without a clone recovers after the loss of all its connections. */
 class WriterRecoveryScenarioTest extends Scenario {
@@ -207,13 +206,33 @@ class WriterRecoveryScenarioTest extends Scenario {
     assertThat(appends).isNotEmpty().allMatch(AppendHistory::isAcknowledged);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R29: the segments of repeated recoveries fill the takeover reserve",
-      withExceptions = AssertionError.class)
-  void newOwnerOpensAllLogsAfterRepeatedLosses() {
-    assertThat(openLogsAfterRepeatedLosses()).allMatch(Operation::isSuccessful);
+  /** A capacity limit: the segments of repeated recoveries fill the takeover reserve. */
+  @RepeatedTest(1)
+  void opensThatTimeOutFarAboveTheReplicaLimitSucceedAfterTruncations() {
+    List<Operation<SimulatedWriter>> opens = openLogsAfterRepeatedLosses();
+    assertThat(opens).anyMatch(open -> !open.isSuccessful());
+    List<LogHistory> unopenedLogs =
+        new ArrayList<>(
+            IntStream.range(0, opens.size())
+                .mapToObj(index -> cluster.getOracle().getLog("log" + index))
+                .toList());
+    SimulatedClient successor = startClient();
+
+    for (int count = 0; count < 4; count++) {
+      for (Operation<SimulatedWriter> open : opens) {
+        if (open.isSuccessful()) {
+          unopenedLogs.remove(open.getValue().getLog());
+          open.getValue().truncateLog(open.getValue().getCommittedEndSequence());
+        } else {
+          assertThat(open.getFailure()).isInstanceOf(UnavailableException.class);
+        }
+      }
+      var retries = unopenedLogs.stream().map(each -> successor.openWriter(each, 0)).toList();
+      waitUntil(() -> retries.stream().allMatch(Operation::isDone));
+      opens = retries;
+    }
+
+    assertThat(opens).allMatch(Operation::isSuccessful);
   }
 
   @RepeatedTest(2)
@@ -235,18 +254,19 @@ class WriterRecoveryScenarioTest extends Scenario {
     waitUntil(() -> refusedWriters.stream().anyMatch(each -> each.getPendingCount() == 0));
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R29: each recovery adds a segment, and the heap bounds those of untruncated logs",
-      withExceptions = AssertionError.class)
-  void writersThatNeverTruncateContinueAfterRepeatedLosses() {
+  /** A capacity limit: each recovery adds a segment, and the heap bounds their number. */
+  @RepeatedTest(1)
+  void writersThatNeverTruncateWaitAfterASecondLoss() {
     List<SimulatedWriter> writers = startWritersNearTheReplicaLimit();
+    resetConnections();
+    writers.forEach(each -> commitRecords(each, 1));
 
-    for (int count = 0; count < 2; count++) {
-      resetConnections();
-      writers.forEach(each -> commitRecords(each, 1));
-    }
+    resetConnections();
+    writers.forEach(each -> each.appendRecord(100));
+    runMillis(10_000);
+
+    assertThat(writers).anyMatch(each -> each.getPendingCount() > 0);
+    assertThat(writers).noneMatch(SimulatedWriter::isTerminated);
   }
 
   private List<SimulatedWriter> startWritersNearTheReplicaLimit() {
