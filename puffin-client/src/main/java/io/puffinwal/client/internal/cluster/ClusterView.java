@@ -38,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
@@ -359,15 +360,19 @@ public final class ClusterView implements ChannelListener {
     if (pool == null) {
       return endpointProbe == null ? "" : "Last problem: " + endpointProbe.describeProblem();
     }
-    List<String> nodeIds =
-        pool.listChannels().stream()
-            .filter(channel -> !channel.isResponsive())
-            .map(NodeChannel::getNodeId)
-            .distinct()
-            .toList();
-    return nodeIds.isEmpty()
-        ? ""
-        : "Check that a majority of zones is reachable: unresponsiveNodes=" + nodeIds;
+    List<NodeChannel> channels =
+        pool.listChannels().stream().filter(channel -> !channel.isResponsive()).toList();
+    if (channels.isEmpty()) {
+      return "";
+    }
+    return "Check that a majority of zones is reachable: unresponsiveNodes="
+        + channels.stream().map(NodeChannel::getNodeId).distinct().toList()
+        + channels.stream()
+            .map(NodeChannel::getLastFailure)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .map(failure -> ". Last problem: " + failure.description())
+            .orElse("");
   }
 
   private void advanceTick() {
