@@ -76,6 +76,22 @@ The run with a true statement committed on time. The race of the standbys did no
 - The first version deleted the comparison of openers too. But two histories of a fork can grant one epoch under the same number, and a tail has no cursor that a conflict resets. A tail therefore still compares the opening of its last record's epoch between entries.
 - A list type that carries the position of a page would have left `LogRecord` unchanged, but `LogPage` copies its list.
 
+## Independent test
+
+An independent tester (a model) found these cases. `ReadersAfterLossTest` has a test for each.
+
+| Case | Cause | Result |
+|---|---|---|
+| A tail or standby that starts at the log's end skips the replacement of the record before it | Its position was empty until its first record | The first view that covers the start sets the position. The standby asks its stream instead of keeping a second position |
+| After a rollback without a statement, a consumer skips replacements from the second open on | Only the last epoch limited a position | The epoch ranges limit it too, until they are archived |
+| An instance that has delivered a lost record continues if the log was deleted meanwhile | Deletion entries were not compared | They are compared |
+| One page with another cluster's history number makes the consumer repeat the log at every start | No later number exceeds it | Such a page counts as constructed |
+| A statement at level 5 | See below. On real processes a consumer skipped 8 of 31 replacements, and none with 0.3.1 | KI-205 |
+| A listed record that no node stores, and a deletion after a lost open | The design has no way to pass such a record, or to lower a cursor | KI-206 and KI-207 |
+
+The progress check had exempted every log that could not be opened or read, even after true statements. It now does so only after a rollback.
+In 304 runs with the stricter check, 72 of the 234 that had a rollback still exempted a log. Mostly the next writer could not read the record that its chain needs.
+
 ## Cost and limits
 
 - A cursor takes 32 bytes of heap instead of 16. The cursors' budget was doubled, to half of the replicas' heap, so that an upgraded node admits as many.

@@ -261,7 +261,26 @@ public record MetadataEntry(
     }
     // A lost open may have discarded uncommitted records of lastEpoch that the log has kept.
     boolean isOtherEpoch = isEpochKnown && position.epoch() != lastEpoch;
-    return Math.min(position.sequence(), isOtherEpoch ? lastStartSequence : endSequence);
+    long commonEnd = Math.min(position.sequence(), isOtherEpoch ? lastStartSequence : endSequence);
+    return isOtherEpoch && position.epoch() < lastEpoch
+        ? limitToEpoch(commonEnd, position.epoch())
+        : commonEnd;
+  }
+
+  /**
+   * A loss that no statement has marked leaves no boundary. It still shows while the entry lists
+   * another epoch than {@code readEpoch} for the record before {@code sequence}.
+   */
+  private long limitToEpoch(long sequence, long readEpoch) {
+    long listedEpoch = findEpoch(sequence - 1);
+    if (listedEpoch == LogPosition.UNKNOWN_EPOCH || listedEpoch == readEpoch) {
+      return sequence;
+    }
+    return history.ranges().stream()
+        .filter(range -> range.epoch() == readEpoch && range.endSequence() < sequence)
+        .mapToLong(EpochHistory.Range::endSequence)
+        .findFirst()
+        .orElse(0);
   }
 
   /** R28: raises the greatest timestamp to {@code timestampMillis}, if that is higher. */

@@ -45,6 +45,7 @@ class HistoryBoundaryTest {
     "lost records of the last epoch, 0, 2, 25, 20",
     "lost epoch beyond the boundary, 0, 3, 25, 10",
     "lost epoch below the boundary, 0, 3, 15, 10",
+    "loss without a boundary, 0, 1, 15, 10",
     "unknown epoch beyond the boundary, 0, 0, 25, 20",
     "unknown epoch below the boundary, 0, 0, 15, 15",
     "loss before the second boundary, 7, 4, 45, 40",

@@ -12,6 +12,7 @@ final class ChainedWriter {
   private final RunContext context;
   private final Application application;
   private final LogWriter writer;
+  private final int initialRollbackCount;
   private long lastId;
 
   ChainedWriter(RunContext context, Application application, LogWriter writer, long lastId) {
@@ -19,6 +20,7 @@ final class ChainedWriter {
     this.application = application;
     this.writer = writer;
     this.lastId = lastId;
+    initialRollbackCount = context.rollbackCount;
     context.handleResult(
         writer.waitForTermination(), cause -> context.checkFailure("writer", cause), _ -> {});
   }
@@ -44,7 +46,8 @@ final class ChainedWriter {
 
   /**
    * Reads the id of the record before the settled end of {@code writer}. {@code onId} does not run
-   * if the read fails, or if a rollback after {@code rollbackCount} may have replaced that record.
+   * if the record is unknown, or if a rollback after {@code rollbackCount} may have replaced that
+   * record.
    */
   static void readLastId(
       RunContext context,
@@ -65,7 +68,14 @@ final class ChainedWriter {
             onId.accept(ChainedRecord.decode(records.getFirst()).id());
           }
         },
-        _ -> {});
+        _ -> {
+          Long id =
+              context.acknowledgedIds.get(
+                  new RunContext.RecordKey(writer.getName(), end - 1, rollbackCount));
+          if (rollbackCount == context.rollbackCount && id != null) {
+            onId.accept(id);
+          }
+        });
   }
 
   /** Returns the id of the new record once it is committed. */
@@ -74,19 +84,38 @@ final class ChainedWriter {
     context.scheduler.writeTrace(writer.getName(), "epoch", writer.getEpoch(), "appends", record);
     lastId = record.id();
     try {
-      return writer.appendRecord(record.encode()).thenApply(_ -> record.id());
+      return writer
+          .appendRecord(record.encode())
+          .thenApply(
+              sequence -> {
+                context.acknowledgedIds.put(
+                    new RunContext.RecordKey(writer.getName(), sequence, initialRollbackCount),
+                    record.id());
+                return record.id();
+              });
     } catch (PuffinException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
-  /** Appends, and sometimes truncates, until the writer terminates. */
+  /** Appends, and sometimes truncates or deletes, until the writer terminates. */
   void appendContinuously(double maxDelayMillis) {
     if (context.isQuiescent || writer.waitForTermination().isDone()) {
       return;
     }
     // A refused append would leave a gap in the chain.
-    context.handleResult(appendRecord(), _ -> {}, _ -> writer.close());
+    boolean deletesLog = context.random.drawChance(0.02);
+    context.handleResult(
+        appendRecord(),
+        _ -> {
+          if (deletesLog) {
+            var _ = writer.deleteLog();
+          }
+        },
+        _ -> writer.close());
+    if (deletesLog) {
+      return;
+    }
     // The last record stays, because the next owner reads it.
     long lastSequence = writer.getCommittedEndSequence() - 1;
     if (lastSequence > 0 && context.random.drawChance(0.01)) {

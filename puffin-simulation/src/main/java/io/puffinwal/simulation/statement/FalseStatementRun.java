@@ -49,6 +49,7 @@ public final class FalseStatementRun {
         new SimulatedCluster(
             scheduler,
             ClusterSettings.createDefault(shape.pickInt(1, 2, 2))
+                .withZoneCount(shape.pickInt(3, 3, 3, 5))
                 .withPartitionCount(shape.pickInt(1, 2, 4)),
             new NodeOverrides(AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, false, this::restartNode));
     context = new RunContext(cluster);
@@ -124,19 +125,23 @@ public final class FalseStatementRun {
     context.handleResult(
         application.client().openReader(logName).getRange(),
         range -> {
+          long startSequence =
+              random.drawChance(0.3)
+                  ? range.endSequenceExclusive()
+                  : range.startSequenceInclusive();
           if (isTail) {
             tails.add(follower);
-            follower.startTail(range.startSequenceInclusive());
+            follower.startTail(startSequence);
           } else {
-            follower.startStandby(range.startSequenceInclusive());
+            follower.startStandby(startSequence);
           }
         },
         _ -> {});
   }
 
   /**
-   * Of one partition's members, the first stops early, the second may be rolled back, and the third
-   * is given up. The metadata store is down meanwhile, so no disk mark reveals the rollback.
+   * Of one partition's members, a minority stops early, one may be rolled back, and the others are
+   * given up. The metadata store is down meanwhile, so no disk mark reveals the rollback.
    */
   private void runOutage() {
     List<String> nodeIds =
@@ -149,23 +154,36 @@ public final class FalseStatementRun {
     Runnable endMetadataOutage = cluster.getMetadata().addOutage(_ -> true);
     runForRandomTime(100, 200);
     createUncommittedTail(nodes.get(0));
-    Runnable restoreFirstNode = stopNode(nodes.get(0));
+    int middleIndex = nodes.size() / 2;
+    SimulatedNode middleNode = nodes.get(middleIndex);
+    List<Runnable> restoreTasks =
+        nodes.subList(0, middleIndex).stream().map(this::stopNode).toList();
     runForRandomTime(1, 500);
-    MemoryDisk.Snapshot snapshot = nodes.get(1).getDisk().createSnapshot();
+    MemoryDisk.Snapshot snapshot = middleNode.getDisk().createSnapshot();
     runForRandomTime(500, 5000);
-    nodes.subList(1, 3).forEach(SimulatedNode::crash);
+    nodes.subList(middleIndex, nodes.size()).forEach(SimulatedNode::crash);
     if (random.drawChance(rollbackChance)) {
-      scheduler.writeTrace(nodes.get(1), "has its disk rolled back");
+      scheduler.writeTrace(middleNode, "has its disk rolled back");
       context.rollbackCount++;
-      nodes.get(1).getDisk().restoreSnapshot(snapshot);
+      middleNode.getDisk().restoreSnapshot(snapshot);
     }
     endMetadataOutage.run();
-    restoreFirstNode.run();
-    nodes.get(1).start();
+    restoreTasks.forEach(Runnable::run);
+    middleNode.start();
     runForRandomTime(1500, 3000);
-    trustDisks(new TrustDisks(nodeIds.subList(0, 2), nodeIds.subList(2, 3), List.of(), false));
+    var backup = cluster.getMetadata().copyValues();
+    trustDisks(
+        new TrustDisks(
+            nodeIds.subList(0, middleIndex + 1),
+            nodeIds.subList(middleIndex + 1, nodes.size()),
+            List.of(),
+            false));
     runForRandomTime(500, 5000);
-    nodes.get(2).start();
+    if (random.drawChance(0.2)) {
+      scheduler.writeTrace("the metadata store is restored to before the statement");
+      cluster.restoreMetadata(backup);
+    }
+    nodes.subList(middleIndex + 1, nodes.size()).forEach(SimulatedNode::start);
     scheduler.runUntil(cluster::hasAllVoters, RECOVERY_TIMEOUT);
   }
 
@@ -235,6 +253,13 @@ public final class FalseStatementRun {
     scheduler.runUntil(
         () -> finalIds.values().stream().allMatch(newConsumer::hasReceived), RECOVERY_TIMEOUT);
     finalIds.values().removeIf(id -> !newConsumer.hasReceived(id));
+    if (context.rollbackCount == 0 && finalIds.size() < logNames.size()) {
+      throw new Violation(
+          Invariant.NO_SKIPPED_RECORD,
+          "A log cannot be written or read after true statements: logNames=%s usableLogNames=%s"
+              .formatted(logNames, finalIds.keySet()),
+          null);
+    }
     scheduler.writeTrace("readable final records:", finalIds, "of", logNames);
     scheduler.runUntil(
         () -> findLaggingReader(finalIds, newConsumer) == null, Duration.ofSeconds(90));

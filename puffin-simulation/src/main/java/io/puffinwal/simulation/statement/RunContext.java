@@ -11,7 +11,9 @@ import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -20,6 +22,9 @@ import java.util.function.Consumer;
 final class RunContext {
   /** One application process. */
   record Application(SimulatedProcess process, PuffinClient client) {}
+
+  /** A sequence has one record between two rollbacks. */
+  record RecordKey(String logName, long sequence, int rollbackCount) {}
 
   final SimulatedCluster cluster;
   final Scheduler scheduler;
@@ -37,6 +42,9 @@ final class RunContext {
 
   /** The index of a record is its id minus 1. */
   private final List<ChainedRecord> records = new ArrayList<>();
+
+  /** Gives the next owner of a deleted log the id of the last record, which it cannot read. */
+  final Map<RecordKey, Long> acknowledgedIds = new HashMap<>();
 
   RunContext(SimulatedCluster cluster) {
     this.cluster = cluster;

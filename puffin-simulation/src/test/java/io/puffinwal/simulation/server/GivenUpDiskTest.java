@@ -18,7 +18,6 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Append;
@@ -26,39 +25,25 @@ import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.message.Result;
-import io.puffinwal.protocol.message.StoreCursors;
-import io.puffinwal.protocol.message.StoreCursorsResponse;
-import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
-import io.puffinwal.runtime.Connection;
-import io.puffinwal.runtime.Network;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
-import io.puffinwal.storage.disk.MemoryDisk;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R22 and R26: the segments, readers and writers of logs after an operator has given up a disk. */
-class GivenUpDiskTest extends RebuildFixture {
+class GivenUpDiskTest extends LossFixture {
   private static final QuorumLogId UNLISTED_ID = new QuorumLogId(LogName.of("log-0"), 0, 1, 7);
   private static final Duration COLLECTION_DURATION = Duration.ofSeconds(30);
-
-  /** The consumer's id before the loss. */
-  private long consumerId;
 
   private long lostEpoch;
 
@@ -408,7 +393,7 @@ class GivenUpDiskTest extends RebuildFixture {
   void tailFailsAfterALostEpoch(int lostOpenCount) {
     startCluster(1, 1);
     String name = findLog(0);
-    RecordingSubscriber tail = startTail(name);
+    RecordingSubscriber tail = startTail(name, 0);
     loseEpochs(lostOpenCount, openConsumer(name));
 
     assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
@@ -428,7 +413,7 @@ class GivenUpDiskTest extends RebuildFixture {
     startCluster(1, 1);
     cluster.changeState(state -> state.withFeatureLevel(Release.MIN_FEATURE_LEVEL));
     String name = findLog(0);
-    RecordingSubscriber tail = startTail(name);
+    RecordingSubscriber tail = startTail(name, 0);
     loseEpochs(1, openConsumer(name));
     assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
 
@@ -507,7 +492,7 @@ class GivenUpDiskTest extends RebuildFixture {
   void tailContinuesAfterALostOpenWithoutRecords() {
     startCluster(1, 1);
     String name = findLog(0);
-    RecordingSubscriber tail = startTail(name);
+    RecordingSubscriber tail = startTail(name, 0);
     openConsumer(name);
     loseWrites(
         0,
@@ -527,7 +512,7 @@ class GivenUpDiskTest extends RebuildFixture {
   void tailContinuesAfterATrueStatement() {
     startCluster(1, 1);
     String name = findLog(0);
-    RecordingSubscriber tail = startTail(name);
+    RecordingSubscriber tail = startTail(name, 0);
     killNodes(List.of("a0", "b0"));
     startNodes(List.of("a0"));
 
@@ -593,10 +578,6 @@ class GivenUpDiskTest extends RebuildFixture {
     return nodeId;
   }
 
-  private String getVoterId(int zoneIndex) {
-    return cluster.getState().getMembership(0).members().get(zoneIndex).nodeId();
-  }
-
   private long getMissingRecordCount() {
     return cluster.getNode(getVoterId(0)).getGauges().repair().missingRecordCount();
   }
@@ -640,67 +621,6 @@ class GivenUpDiskTest extends RebuildFixture {
     return consumer;
   }
 
-  /** {@code interceptor} replaces each request, or returns null to drop it. */
-  private PuffinClient createInterceptedClient(Function<Message, @Nullable Message> interceptor) {
-    SimulatedProcess process = cluster.createProcess("operator");
-    Network network = cluster.createNetwork(process);
-    return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
-        .build(
-            process,
-            (address, trafficClass, listener) ->
-                interceptRequests(network.connect(address, trafficClass, listener), interceptor));
-  }
-
-  private static Connection interceptRequests(
-      Connection connection, Function<Message, @Nullable Message> interceptor) {
-    return (Connection)
-        Proxy.newProxyInstance(
-            Connection.class.getClassLoader(),
-            new Class<?>[] {Connection.class},
-            (_, method, arguments) -> {
-              if (method.getName().equals("send") && arguments[1] instanceof Message request) {
-                Message replacement = interceptor.apply(request);
-                if (replacement == null) {
-                  return null;
-                }
-                arguments[1] = replacement;
-              }
-              return method.invoke(connection, arguments);
-            });
-  }
-
-  private RecordingSubscriber startTail(String name) {
-    var subscriber = new RecordingSubscriber();
-    createClient().openReader(name).tailRecords(0).subscribe(subscriber);
-    cluster.runFor(SETTLING_DURATION);
-    return subscriber;
-  }
-
-  private static final class RecordingSubscriber implements Flow.Subscriber<List<LogRecord>> {
-    final List<String> payloads = new ArrayList<>();
-    final CompletableFuture<Boolean> end = new CompletableFuture<>();
-
-    @Override
-    public void onSubscribe(Flow.Subscription subscription) {
-      subscription.request(Long.MAX_VALUE);
-    }
-
-    @Override
-    public void onNext(List<LogRecord> records) {
-      records.forEach(record -> payloads.add(new String(record.payload(), UTF_8)));
-    }
-
-    @Override
-    public void onError(Throwable cause) {
-      end.completeExceptionally(cause);
-    }
-
-    @Override
-    public void onComplete() {
-      end.complete(true);
-    }
-  }
-
   private PuffinClient createShortRetentionClient() {
     SimulatedProcess process = cluster.createProcess("operator");
     return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
@@ -730,29 +650,6 @@ class GivenUpDiskTest extends RebuildFixture {
         .orElseThrow();
   }
 
-  private long openAndAppend(String name, String payload) {
-    return runClient(
-        client ->
-            client.openWriter(name).thenCompose(log -> log.appendRecord(payload.getBytes(UTF_8))));
-  }
-
-  /** Delivers the delayed commit of a stopped instance to the voters in {@code zoneIndexes}. */
-  private void storeCursor(String name, long sequence, long epoch, IntStream zoneIndexes) {
-    var request =
-        new StoreCursors(
-            0, consumerId, List.of(new StoreCursors.Cursor(LogName.of(name), sequence, epoch, 0)));
-    zoneIndexes.forEach(
-        zoneIndex -> {
-          var client = new RawClient(cluster.getNode(getVoterId(zoneIndex)), "");
-          client.sendRequest(2, request);
-          cluster.runFor(Duration.ofMillis(100));
-          if (!(client.getLastResponse() instanceof StoreCursorsResponse response
-              && (response.result() == Result.OK || response.result() == Result.DELETED))) {
-            throw new IllegalStateException("Cursor was refused: " + client.getLastResponse());
-          }
-        });
-  }
-
   /** Returns an instance that has received the record at sequence 1, which is lost. */
   private LogConsumer loseDeliveredRecord(boolean isCommitted) {
     return loseDeliveredRecords(1, isCommitted, this::createClient);
@@ -778,28 +675,5 @@ class GivenUpDiskTest extends RebuildFixture {
           }
         });
     return consumer;
-  }
-
-  /** The statement about the restored disk is false, so {@code partition} loses the writes. */
-  private void loseWrites(int partition, Runnable runWrites) {
-    loseWrites(partition, () -> {}, runWrites);
-  }
-
-  /** {@code beforeSnapshot} runs while the metadata store is down and all nodes are up. */
-  private void loseWrites(int partition, Runnable beforeSnapshot, Runnable runWrites) {
-    List<String> holderIds =
-        cluster.getState().getMembership(partition).members().stream().map(Member::nodeId).toList();
-    cluster.runFor(SETTLING_DURATION);
-    Runnable endOutage = cluster.metadata.addOutage(_ -> true);
-    beforeSnapshot.run();
-    cluster.killNode(holderIds.get(1));
-    MemoryDisk.Snapshot snapshot = cluster.getNode(holderIds.get(0)).getDisk().createSnapshot();
-    runWrites.run();
-    consumerId = cluster.getState().consumers().listByName("warehouse").getFirst().getId();
-    killNodes(holderIds);
-    cluster.getNode(holderIds.get(0)).getDisk().restoreSnapshot(snapshot);
-    endOutage.run();
-    startNodes(holderIds.subList(0, 2));
-    trustDisks(new TrustDisks(holderIds.subList(0, 2), holderIds.subList(2, 3), List.of(), false));
   }
 }

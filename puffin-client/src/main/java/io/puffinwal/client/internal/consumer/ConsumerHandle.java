@@ -240,12 +240,15 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
 
   /**
    * R26: the records of an earlier instance may be lost, and must not commit their replacements. A
-   * page that the application has constructed stands for the log's present records.
+   * page that the application has constructed stands for the log's present records. So does one
+   * with an unknown history number, whose cursor no later commit might supersede. If this client's
+   * state merely lags, the next boundary limits that cursor.
    */
-  private static CursorWriter.Advance applyRecordPosition(
-      CursorWriter.Advance advance, LogPage page) {
+  private CursorWriter.Advance applyRecordPosition(CursorWriter.Advance advance, LogPage page) {
     LogPosition position = RecordPositions.getEndPosition(page.records());
-    return position.historyNumber() < 0 || position.epoch() < 0
+    return position.historyNumber() < 0
+            || position.historyNumber() > cluster.getState().historyNumber()
+            || position.epoch() < 0
         ? advance
         : new CursorWriter.Advance(advance.cursor(), position);
   }

@@ -143,10 +143,17 @@ final class PrefixFollower implements PartitionWatch.Listener {
     }
 
     void resumeAt(ReplicaState metadataLog) {
-      if (metadataLog.entry().length == 0 && failIfDeliveryIsLost(MetadataEntry.NONE)) {
+      MetadataEntry entry =
+          metadataLog.entry().length == 0
+              ? MetadataEntry.NONE
+              : EntryDecoder.decodeOrFail(metadataLog.getEntryBatch(), cluster, scope);
+      if (entry == null) {
         return;
       }
-      if (CursorReader.isAbsent(metadataLog)) {
+      if (entry.isDeleted()) {
+        if (failIfDeliveryIsLost(entry)) {
+          return;
+        }
         if (hasChanged) {
           readMetadataLog();
         } else if (tail == null || metadataLog.commit().equals(metadataLog.position())) {
@@ -154,10 +161,6 @@ final class PrefixFollower implements PartitionWatch.Listener {
         } else {
           isIdle = true;
         }
-        return;
-      }
-      MetadataEntry entry = EntryDecoder.decodeOrFail(metadataLog.getEntryBatch(), cluster, scope);
-      if (entry == null) {
         return;
       }
       if (metadataLog.cursors().getPosition(List.of(consumer.getId())).sequence() > 0) {

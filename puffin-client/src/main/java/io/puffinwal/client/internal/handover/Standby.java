@@ -10,9 +10,7 @@ import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.internal.cluster.ClientFuture;
-import io.puffinwal.client.internal.reader.RecordPositions;
 import io.puffinwal.client.internal.writer.PendingRelease;
-import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +42,6 @@ public final class Standby implements LogStandby {
       abort.thenApply(aborted -> UNREACHABLE_SEQUENCE);
   private final AtomicBoolean isTakingOver = new AtomicBoolean();
   private volatile long nextSequence;
-  private volatile LogPosition deliveredPosition = LogPosition.START;
 
   /** Completes and is replaced after each page. Fails for good when the standby has ended. */
   private volatile CompletableFuture<Void> nextDelivery = new ClientFuture<>();
@@ -133,12 +130,7 @@ public final class Standby implements LogStandby {
 
   private CompletableFuture<LogWriter> replayRemainder(LogWriter writer, MetadataEntry entry) {
     // R26: the open may have stopped the tail before that has noticed the loss.
-    LogPosition position = deliveredPosition;
-    if (position.historyNumber() < entry.getHistoryNumber() && !entry.containsPosition(position)) {
-      throw new ClosedException(
-          "Standby stopped, because its log has lost a delivered record: logName=%s sequence=%d epoch=%d. Replay the log to rebuild the state."
-              .formatted(name, position.sequence() - 1, position.epoch()));
-    }
+    tail.checkLoss(entry);
     long settledEnd = writer.getSettledEndSequence();
     if (nextSequence == settledEnd) {
       return CompletableFuture.completedFuture(writer);
@@ -165,8 +157,7 @@ public final class Standby implements LogStandby {
 
   private void deliverPage(List<LogRecord> page) {
     pageHandler.accept(page);
-    deliveredPosition = RecordPositions.getEndPosition(page);
-    nextSequence = deliveredPosition.sequence();
+    nextSequence = page.get(page.size() - 1).sequence() + 1;
     CompletableFuture<Void> delivery = nextDelivery;
     nextDelivery = new ClientFuture<>();
     delivery.complete(null);

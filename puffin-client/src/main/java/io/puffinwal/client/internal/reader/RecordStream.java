@@ -68,11 +68,11 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
    */
   private boolean isStalled;
 
-  /** R26: the position after the last received record, or else a consumer's start position. */
-  private LogPosition position;
+  /** R26: the position after the last received record, or else at the first sequence. */
+  private volatile LogPosition position;
 
   /** The entry of the greatest epoch since the last restart. A view may return to an older one. */
-  private MetadataEntry latestEntry = MetadataEntry.NONE;
+  private volatile MetadataEntry latestEntry = MetadataEntry.NONE;
 
   RecordStream(
       CallDispatcher dispatcher,
@@ -95,6 +95,11 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
         new PagePrefetcher(
             service, name, this, isTailing ? SchedulingGroup.TAIL : SchedulingGroup.BULK);
     follower = isTailing ? new TailFollower(service, name, scope, this) : null;
+    Flow.Subscriber<?> target =
+        subscriber instanceof DeferredSubscriber<?> deferred ? deferred.getTarget() : subscriber;
+    if (target instanceof LossCheckingSubscriber checking) {
+      checking.setLossCheck(this::checkLoss);
+    }
   }
 
   @Override
@@ -429,23 +434,48 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     if (view != null && entry.epoch() < latestEntry.epoch()) {
       return false;
     }
-    // The histories of a fork can grant one epoch under the same number. Consumers are then reset.
-    if (!entry.containsPosition(position)
-        || entry.hasOtherOpening(latestEntry, position.sequence() - 1)) {
+    if (isRecordLost(entry)) {
       // A consumer decides itself whether it fails, when it starts the next stream.
       fail(
           retainedSubscriber != null
               ? new UnavailableException("The log has lost records: logName=" + name)
-              : new ClosedException(
-                  "Read stopped, because its log has lost a delivered record: logName=%s sequence=%d epoch=%d. Replay the log to rebuild the state."
-                      .formatted(name, position.sequence() - 1, position.epoch())));
+              : createLossFailure());
       return true;
     }
     latestEntry = entry;
+    // The application's state includes the records before the first sequence, which can be lost
+    // too.
+    if (position.sequence() < nextSequence
+        && nextSequence <= newView.endSequence()
+        && entry.findEpoch(nextSequence - 1) != LogPosition.UNKNOWN_EPOCH) {
+      position = entry.findPosition(nextSequence);
+    }
     if (retainedSubscriber != null) {
       retainedSubscriber.handleEntry(entry);
     }
     return false;
+  }
+
+  /** Thread-safe. An entry of the position's own history number may merely be older. */
+  private void checkLoss(MetadataEntry entry) {
+    if (position.historyNumber() < entry.getHistoryNumber() && isRecordLost(entry)) {
+      throw createLossFailure();
+    }
+  }
+
+  /**
+   * The histories of a fork can grant one epoch under the same number. Consumers are then reset.
+   */
+  private boolean isRecordLost(MetadataEntry entry) {
+    LogPosition current = position;
+    return !entry.containsPosition(current)
+        || entry.hasOtherOpening(latestEntry, current.sequence() - 1);
+  }
+
+  private ClosedException createLossFailure() {
+    return new ClosedException(
+        "Read stopped, because its log has lost a delivered record or the one before the read's start: logName=%s sequence=%d epoch=%d. Replay the log to rebuild the state."
+            .formatted(name, position.sequence() - 1, position.epoch()));
   }
 
   private void handleQueryResult(LogView result) {

@@ -1,0 +1,280 @@
+package io.puffinwal.simulation.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.client.FencedException;
+import io.puffinwal.client.LogConsumer;
+import io.puffinwal.client.LogPage;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogStandby;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Release;
+import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.Subscribe;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.storage.disk.MemoryDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** R26: readers and deletions after a loss, in combination with other operations. */
+class ReadersAfterLossTest extends LossFixture {
+  /** The application has read the lost record by a replay, and follows the log from its end. */
+  @Test
+  void tailFailsAfterTheLossOfTheRecordBeforeItsStart() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    openConsumer(name).close();
+    List<RecordingSubscriber> tails = new ArrayList<>();
+    loseWrites(0, () -> tails.add(startTail(name, openAndAppend(name, "lost") + 1)));
+
+    assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
+    openAndAppend(name, "next");
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(tails.getFirst().payloads).isEmpty();
+    assertThat(tails.getFirst().end.exceptionNow()).hasMessageContaining("has lost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyFailsAfterTheLossOfTheRecordBeforeItsStart(boolean isQueryDelayed) {
+    startCluster(1, 1);
+    String name = findLog(0);
+    openConsumer(name).close();
+    var isDropping = new AtomicBoolean();
+    PuffinClient client = createClientWithoutQueries(isDropping);
+    List<LogStandby> standbys = new ArrayList<>();
+    loseWrites(
+        0,
+        () -> {
+          standbys.add(client.openStandby(name, openAndAppend(name, "lost") + 1, _ -> {}));
+          cluster.runFor(SETTLING_DURATION);
+          isDropping.set(isQueryDelayed);
+        });
+    assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
+
+    assertTakeoverFails(standbys.getFirst(), isDropping);
+  }
+
+  /** Both histories grant epoch 2 under history number 0. */
+  @Test
+  void standbyFailsIfAnotherOpenerHasItsEpochAndHistoryNumber() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    var isDropping = new AtomicBoolean();
+    LogStandby standby = createClientWithoutQueries(isDropping).openStandby(name, 0, _ -> {});
+    createFork(
+        () -> {
+          openAndAppend(name, "first-history");
+          cluster.waitUntil(() -> standby.getNextSequence() == 2, TIMEOUT);
+          isDropping.set(true);
+        },
+        () -> openAndAppend(name, "second-history"));
+    rebuildMetadata(false);
+    cluster.runFor(SETTLING_DURATION);
+    startNodes(nodeIds);
+    resolveConflicts(List.of("a0", "b0"));
+
+    assertTakeoverFails(standby, isDropping);
+  }
+
+  @Test
+  void runningConsumerFailsIfItsLogIsDeletedAfterTheLoss() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    SimulatedProcess process = cluster.createProcess("consumer");
+    LogConsumer consumer = waitForResult(createClient(process, 64).openConsumer("warehouse", name));
+    waitForResult(consumer.commitPages(pollPages(consumer)));
+    loseWrites(
+        0,
+        () -> {
+          openAndAppend(name, "lost");
+          assertThat(listPayloads(pollPages(consumer))).containsExactly("lost");
+          process.pause();
+        });
+    waitForResult(waitForResult(createClient().openWriter(name)).deleteLog());
+
+    process.resume();
+
+    assertThatThrownBy(() -> pollPages(consumer)).hasMessageContaining("lost a delivered record");
+  }
+
+  /** The commit of the lost record arrives after the statement. */
+  @Test
+  @ExpectedToFail(
+      value = "Only a record of the new history number supersedes the lost cursor",
+      withExceptions = CompletionException.class)
+  void deletionSucceedsOnceTheConsumerHasCommittedAllSurvivingRecords() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    commitAllPages(name);
+    loseWrites(0, () -> openAndAppend(name, "lost"));
+    storeCursor(name, 2, /* epoch= */ 2, IntStream.range(0, 2));
+    LogWriter writer = waitForResult(createClient().openWriter(name));
+    commitAllPages(name);
+
+    waitForResult(writer.deleteLog());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The consumer holds the truncated record, and keeps waiting for it",
+      withExceptions = AssertionError.class)
+  void consumerContinuesAfterATruncationPastARecordThatNoNodeStores() {
+    String name = loseRecordOfClosedSegment();
+
+    waitForResult(waitForResult(createClient().openWriter(name)).truncateLog(2));
+
+    LogConsumer consumer = openConsumer(name);
+    cluster.runFor(TIMEOUT);
+    assertThat(listPayloads(pollPages(consumer))).containsExactly("second");
+  }
+
+  @Test
+  void consumerContinuesAfterTheCommitOfARecordThatNoNodeStores() {
+    String name = loseRecordOfClosedSegment();
+    var page = new LogPage(name, List.of(new LogRecord(1, 0, new byte[0])));
+
+    waitForResult(openConsumer(name).commitPages(List.of(page)));
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("second");
+  }
+
+  /** Returns a log whose entry in partition 0 lists record 1, which partition 1 has lost. */
+  private String loseRecordOfClosedSegment() {
+    startCluster(1, 2);
+    String name = findLog(0);
+    LogWriter writer = openInPartition(createClient(), 1, name);
+    commitAllPages(name);
+    loseWrites(
+        1,
+        () -> {
+          waitForResult(writer.appendRecord("lost".getBytes(UTF_8)));
+          appendInPartition(0, name, "second");
+        });
+    return name;
+  }
+
+  /** The lost owner has deleted the segment that the surviving entry lists as open. */
+  @Test
+  void logOpensOnceTheTombstoneOfALostOwnerHasExpired() {
+    startCluster(1, 2);
+    String name = findLog(0);
+    openConsumer("other-").close();
+    openInPartition(createClient(), 1, name);
+    loseWrites(
+        0,
+        () -> {
+          openAndAppend(name, "lost");
+          cluster.runFor(SETTLING_DURATION);
+        });
+    assertThatThrownBy(() -> openAndAppend(name, "early"))
+        .hasCauseInstanceOf(FencedException.class);
+
+    cluster.runFor(TIMEOUT);
+
+    assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A statement at feature level 5 raises no history number",
+      withExceptions = AssertionError.class)
+  void consumerSkipsNoReplacementAfterAStatementAtLevel5() {
+    startCluster(1, 2);
+    cluster.changeState(state -> state.withFeatureLevel(Release.MIN_FEATURE_LEVEL));
+    String name = findLog(0);
+    LogWriter writer = openInPartition(createClient(), 1, name);
+    commitAllPages(name);
+    loseWrites(
+        1,
+        () -> {
+          waitForResult(writer.appendRecord("lost".getBytes(UTF_8)));
+          commitAllPages(name);
+        });
+
+    appendInPartition(0, name, "replacement");
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
+  }
+
+  /** No statement is needed, so the history number stays 0. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void consumerSkipsNoReplacementAfterAnUnnoticedRollback(int openCount) {
+    startCluster(1, 2);
+    String name = findLog(0);
+    List<String> holderIds =
+        cluster.getState().getMembership(1).members().stream().map(Member::nodeId).toList();
+    LogWriter writer = openInPartition(createClient(), 1, name);
+    commitAllPages(name);
+    cluster.runFor(SETTLING_DURATION);
+    Runnable endOutage = cluster.metadata.addOutage(_ -> true);
+    var snapshots = createSnapshots(holderIds);
+    waitForResult(writer.appendRecord("lost".getBytes(UTF_8)));
+    commitAllPages(name);
+    writer.close();
+    killNodes(holderIds);
+    snapshots.forEach(MemoryDisk::restoreSnapshot);
+    endOutage.run();
+    startNodes(holderIds);
+    cluster.waitUntilReady();
+
+    for (int index = 0; index < openCount; index++) {
+      assertThat(openAndAppend(name, "replacement-" + index)).isEqualTo(1 + index);
+    }
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement-0");
+  }
+
+  /** The page stands for one that another cluster has delivered, before an export and an import. */
+  @Test
+  void pageWithAnUnknownHistoryNumberBlocksNoLaterCommit() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    LogConsumer consumer = openConsumer(name);
+    var page = new LogPage(name, List.of(new LogRecord(0, 1, new byte[0], 0, 1000)));
+    waitForResult(consumer.commitPages(List.of(page)).handle((_, _) -> true));
+    openAndAppend(name, "second");
+
+    commitAllPages(name);
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).isEmpty();
+  }
+
+  private void commitAllPages(String name) {
+    LogConsumer consumer = openConsumer(name);
+    waitForResult(consumer.commitPages(pollPages(consumer)));
+    consumer.close();
+  }
+
+  private PuffinClient createClientWithoutQueries(AtomicBoolean isDropping) {
+    return createInterceptedClient(
+        request ->
+            isDropping.get() && (request instanceof GetStatus || request instanceof Subscribe)
+                ? null
+                : request);
+  }
+
+  /** The open completes while {@code isDropping} still delays the tail's queries. */
+  private void assertTakeoverFails(LogStandby standby, AtomicBoolean isDropping) {
+    CompletableFuture<LogWriter> takeover = standby.takeOverLog();
+    cluster.runFor(Duration.ofSeconds(1));
+    isDropping.set(false);
+
+    assertThatThrownBy(() -> waitForResult(takeover)).hasMessageContaining("has lost");
+  }
+}
