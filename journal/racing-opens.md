@@ -1,3 +1,5 @@
+Superseded in part by [polling-a-concurrent-open](polling-a-concurrent-open.md): a preempted opener polls instead of sealing again.
+
 # Racing opens
 
 ## Problem

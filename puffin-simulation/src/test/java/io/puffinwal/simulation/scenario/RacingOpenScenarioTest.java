@@ -14,9 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many distant clients open one log of a healthy cluster. */
 class RacingOpenScenarioTest extends Scenario {
@@ -46,11 +43,7 @@ class RacingOpenScenarioTest extends Scenario {
     assertNoOpenTimesOut();
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "The delay between epochs does not grow with the round trip",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(SEED_COUNT)
   void noOpenTimesOutWithSlowRoundTrips() {
     for (int index = 0; index < CLIENT_COUNT; index++) {
       network.setSendDelay(

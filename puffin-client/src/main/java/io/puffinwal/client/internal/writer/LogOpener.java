@@ -8,7 +8,6 @@ import io.puffinwal.client.internal.clock.ClockReading;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
-import io.puffinwal.client.internal.quorum.QuorumBackoff;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.client.internal.quorum.TailQuery;
@@ -24,7 +23,6 @@ import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Opening;
 import io.puffinwal.protocol.metadatalog.Segment;
-import io.puffinwal.runtime.Backoff;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -47,13 +45,6 @@ final class LogOpener {
   /** Asks the opener to choose the epoch. */
   static final long ANY_EPOCH = 0;
 
-  /**
-   * After this many retries an opener yields to a concurrent open that has won. Races are not fair,
-   * so it could otherwise lose until its timeout. The opener with the highest epoch never yields.
-   * See journal/racing-opens.md.
-   */
-  private static final int MAX_RETRY_COUNT = 8;
-
   private final WriterContext context;
   private final ClusterView cluster;
   private final Scope operation;
@@ -66,11 +57,10 @@ final class LogOpener {
   private final Executor fenceBarrier;
 
   private final Consumer<OpenedLog> onOpened;
-  private final Backoff backoff = QuorumBackoff.createOpenBackoff();
-  private int attemptCount;
+  private final OpenContention contention;
 
-  /** A quorum's promise at the start, so every open at a higher epoch is concurrent. */
-  private long initialPromise;
+  /** The first refusal is that of the seal at epoch 1, and no sign of a concurrent open. */
+  private boolean hasRetried;
 
   /** The last decoded entry. The refusals and the grants usually carry the same one. */
   private MetadataEntry decodedEntry = MetadataEntry.NONE;
@@ -91,6 +81,7 @@ final class LogOpener {
     this.onOpened = onOpened;
     cluster = context.cluster();
     metadataLogId = cluster.getState().getMetadataLogId(name);
+    contention = new OpenContention(cluster, operation, metadataLogId);
     ownerId = TailSettlement.generateOwnerId(cluster);
     restoredEpochs =
         new RestoredEpochs(cluster, name, requestedEpoch == ANY_EPOCH ? null : requestedEpoch);
@@ -103,35 +94,17 @@ final class LogOpener {
         .getContinuity()
         .requestConfirmations(
             cluster.getAppendRoute(context.placement().choosePartition(metadataLogId)));
-    new Attempt(Math.max(1, requestedEpoch)).start();
+    startAttempt(Math.max(1, requestedEpoch));
   }
 
   private boolean canRetryAbove(long promise) {
     return requestedEpoch == ANY_EPOCH && promise != Long.MAX_VALUE;
   }
 
-  private boolean hasLostRace(List<Vote<StatusResponse>> votes) {
-    return attemptCount >= MAX_RETRY_COUNT
-        && votes.stream()
-            .anyMatch(vote -> vote.response().state().commit().epoch() > initialPromise);
-  }
-
-  /**
-   * Every second retry waits a random time, which ends a race between openers. The promise may be
-   * stale by then, so that attempt serves as a probe and the next one follows at once.
-   *
-   * @return the new attempt if it has started
-   */
-  private @Nullable Attempt retryAbove(long promise) {
-    initialPromise = attemptCount == 0 ? promise : initialPromise;
-    if (attemptCount++ % 2 == 0) {
-      Attempt attempt = new Attempt(promise + 1);
-      attempt.start();
-      return attempt;
-    }
-    operation.recordProblem("concurrent opens keep raising the epoch: promisedEpoch=" + promise);
-    backoff.scheduleRetry(cluster.getLoop(), () -> new Attempt(promise + 1).start());
-    return null;
+  private Attempt startAttempt(long epoch) {
+    Attempt attempt = new Attempt(epoch);
+    attempt.start();
+    return attempt;
   }
 
   /**
@@ -199,7 +172,7 @@ final class LogOpener {
                 this::handleGrantedEpoch);
       } else if (restoredEpochs.mayTranslateToken(epoch, promise) && grants.isEmpty()) {
         retryWithTokenOffset(votes, promise);
-      } else if (!canRetryAbove(promise) || (promise > epoch && hasLostRace(votes))) {
+      } else if (!canRetryAbove(promise)) {
         if (votes.stream().anyMatch(vote -> vote.result() != Result.OK)) {
           failAsFenced(promise);
         }
@@ -216,7 +189,7 @@ final class LogOpener {
       }
       MetadataEntry entry = decodeEntry(StatusCall.selectDonor(votes));
       if (entry != null && entry.translateToken(requestedEpoch) > promise) {
-        abandonFor(entry.translateToken(requestedEpoch) - 1);
+        restartAtEpoch(entry.translateToken(requestedEpoch));
       } else if (entry != null) {
         failAsFenced(promise);
       }
@@ -226,10 +199,23 @@ final class LogOpener {
       scope.fail(new FencedException(metadataLogId.name().toString(), epoch, fencingEpoch));
     }
 
-    private @Nullable Attempt abandonFor(long promise) {
+    private Attempt restartAtEpoch(long nextEpoch) {
       finish();
       scope.end();
-      return retryAbove(promise);
+      return startAttempt(nextEpoch);
+    }
+
+    /** Returns the next attempt, or null if that waits for a concurrent open. */
+    private @Nullable Attempt retryAbove(long promise) {
+      if (!hasRetried) {
+        hasRetried = true;
+        return restartAtEpoch(promise + 1);
+      }
+      finish();
+      scope.end();
+      contention.waitForConcurrentOpen(
+          epoch, !grants.isEmpty(), promise, latestPromise -> startAttempt(latestPromise + 1));
+      return null;
     }
 
     /**
@@ -249,7 +235,7 @@ final class LogOpener {
       finish();
       fenceBarrier.execute(
           () -> {
-            Attempt next = operation.isEnded() ? null : abandonFor(promise);
+            Attempt next = operation.isEnded() ? null : retryAbove(promise);
             if (next != null && segment != null) {
               next.tail.sealSegment(segment, confirmedGeneration);
             }
@@ -283,7 +269,7 @@ final class LogOpener {
       if (expectedEpoch < Math.max(epoch, minEpoch)) {
         failAsFenced(Math.max(entry.epoch(), minEpoch - 1));
       } else if (expectedEpoch > epoch) {
-        abandonFor(expectedEpoch - 1);
+        restartAtEpoch(expectedEpoch);
       } else {
         settleOpenSegment(new Opening(nowMillis, grants.get(0).response().principal()));
       }
@@ -335,7 +321,7 @@ final class LogOpener {
      */
     private void handleHistoryChange() {
       if (canRetryAbove(epoch)) {
-        abandonFor(epoch);
+        restartAtEpoch(epoch + 1);
       } else {
         scope.fail(
             new UnavailableException(
@@ -385,7 +371,7 @@ final class LogOpener {
     /** A replica's refusal of the entry can overtake its response to the seal. */
     private void handleEntryFailure(PuffinException cause) {
       if (cause instanceof FencedException fenced && canRetryAbove(fenced.getFencingEpoch())) {
-        abandonFor(fenced.getFencingEpoch());
+        retryAbove(fenced.getFencingEpoch());
       } else {
         scope.fail(cause);
       }
