@@ -191,7 +191,7 @@ public final class HealthEvaluator {
               HealthCause.Kind.NODE_SLOW,
               String.format(
                   Locale.ROOT,
-                  "%s is slow: queue delay and fsync take %.1f ms; fsync takes %.1f ms",
+                  "%s is slow, or was when it last had load: queue delay and fsync now take %.1f ms; fsync takes %.1f ms",
                   subject,
                   report.latencyMicros() / 1e3,
                   report.syncLatencyMicros() / 1e3)));

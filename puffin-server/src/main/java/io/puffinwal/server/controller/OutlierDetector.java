@@ -27,6 +27,9 @@ final class OutlierDetector {
   /** A node is busy if it writes this multiple of the rate of every other node. */
   private static final double BUSY_RATE_FACTOR = 1.2;
 
+  /** A node's latency shows its recovery only if it writes this share of the nodes' mean rate. */
+  private static final double MIN_LOAD_SHARE = 0.5;
+
   /**
    * The result for one node.
    *
@@ -49,6 +52,9 @@ final class OutlierDetector {
     /** Rises in each slow tick and falls in each other one, so intermittent slowness adds up. */
     long slowTicks;
 
+    /** The consecutive ticks with a normal latency at a normal load. */
+    long recoveredTicks;
+
     long laggingEndTick;
     long faultEndTick;
 
@@ -68,6 +74,7 @@ final class OutlierDetector {
   private final Map<String, History> historyByNodeId = new HashMap<>();
   private Map<String, NodeReport> reports = Map.of();
   private long medianMicros;
+  private double meanBytesPerSecond;
   private long tick;
 
   OutlierDetector(ControllerSettings settings, RecoveryBackoff backoff) {
@@ -88,6 +95,8 @@ final class OutlierDetector {
             .sorted()
             .toArray();
     medianMicros = latencies.length == 0 ? 0 : latencies[(latencies.length - 1) / 2];
+    meanBytesPerSecond =
+        reports.values().stream().mapToLong(NodeReport::writtenBytesPerSecond).average().orElse(0);
     reports.forEach(this::evaluateNode);
   }
 
@@ -133,6 +142,11 @@ final class OutlierDetector {
         && severity >= computeRequiredLagSeverity(history)) {
       // An idle disk is probed, but a lack of CPU time shows only under load.
       history.faultEndTick = tick + settings.getRecentSlownessTicks();
+    }
+    boolean hasLoad = report.writtenBytesPerSecond() >= MIN_LOAD_SHARE * meanBytesPerSecond;
+    history.recoveredTicks = severity <= 1 && hasLoad ? history.recoveredTicks + 1 : 0;
+    if (history.recoveredTicks >= sustainedTicks) {
+      history.faultEndTick = 0;
     }
     history.verdict =
         new Verdict(

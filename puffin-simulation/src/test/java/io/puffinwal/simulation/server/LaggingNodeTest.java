@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.admin.AdminClient;
 import io.puffinwal.server.admin.HealthCause;
 import io.puffinwal.server.admin.HealthReport;
@@ -41,6 +42,37 @@ class LaggingNodeTest {
     cluster.runFor(Duration.ofSeconds(20));
 
     assertThat(cluster.getState()).isEqualTo(expectedState);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clearsSlowConditionOfRecoveredNodeThatWritesAsMuchAsTheOthers(boolean isClusterIdle) {
+    cluster.listNodes().forEach(node -> cluster.startDiskLoad(node.getId(), 4000));
+    EventLoop.Timer starvation = starveNode("c1");
+    waitUntilReplaced("c1", Duration.ofSeconds(8));
+
+    starvation.cancel();
+    if (isClusterIdle) {
+      cluster.listNodes().forEach(node -> cluster.stopDiskLoad(node.getId()));
+    }
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getState().getNode("c1").condition()).isEqualTo(NodeInfo.Condition.HEALTHY);
+  }
+
+  @Test
+  void keepsSlowConditionForTwoMinutesIfOnlyTheOtherNodesHaveLoad() {
+    cluster.listNodes().forEach(node -> cluster.startDiskLoad(node.getId(), 4000));
+    EventLoop.Timer starvation = starveNode("c1");
+    waitUntilReplaced("c1", Duration.ofSeconds(8));
+
+    starvation.cancel();
+    cluster.stopDiskLoad("c1");
+    cluster.runFor(Duration.ofSeconds(100));
+    assertThat(cluster.getState().getNode("c1").condition()).isEqualTo(NodeInfo.Condition.SLOW);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getState().getNode("c1").condition()).isEqualTo(NodeInfo.Condition.HEALTHY);
   }
 
   @Test
@@ -118,10 +150,10 @@ class LaggingNodeTest {
   }
 
   /** Stops the node for 60 ms of every 100. */
-  private void starveNode(String nodeId) {
+  private EventLoop.Timer starveNode(String nodeId) {
     SimulatedProcess process = cluster.getNode(nodeId).getProcess();
     SimulatedProcess host = cluster.createProcess("hypervisor");
-    host.schedulePeriodically(
+    return host.schedulePeriodically(
         Duration.ofMillis(100),
         () -> {
           process.pause();
