@@ -22,6 +22,13 @@ final class VoterRequests {
   /** The controller removes a failed voter earlier, so its failure causes no probes from here. */
   private static final Duration FORWARDING_DELAY = Duration.ofSeconds(5);
 
+  /**
+   * A channel is unresponsive after 200 ms, which a busy node often exceeds. Only a silence in two
+   * consecutive rounds of anti-entropy fails the health check. See
+   * journal/late-pings-fail-health.md.
+   */
+  private static final Duration MAX_TOLERATED_SILENCE = Duration.ofMillis(900);
+
   private final NodeContext context;
   private final SourceRouter router;
   private final Map<String, Long> silenceStartNanosByNodeId = new HashMap<>();
@@ -36,7 +43,19 @@ final class VoterRequests {
   }
 
   boolean isDirectlyReachable(String nodeId) {
-    return isBulkChannelResponsive(nodeId) && findForwarderAfterStalls(nodeId) == null;
+    return (isBulkChannelResponsive(nodeId) || isBrieflySilent(nodeId))
+        && findForwarderAfterStalls(nodeId) == null;
+  }
+
+  private boolean isBrieflySilent(String nodeId) {
+    return context.peers().getChannel(nodeId, TrafficClass.BULK).isConnected()
+        && measureSilenceNanos(nodeId) < MAX_TOLERATED_SILENCE.toNanos();
+  }
+
+  /** Returns the time since the channel was first found unresponsive after its last response. */
+  private long measureSilenceNanos(String nodeId) {
+    long nowNanos = context.loop().getNanoTime();
+    return nowNanos - silenceStartNanosByNodeId.computeIfAbsent(nodeId, _ -> nowNanos);
   }
 
   private boolean isBulkChannelResponsive(String nodeId) {
@@ -63,6 +82,8 @@ final class VoterRequests {
         response -> {
           if (response instanceof Failure && recipientId.equals(nodeId)) {
             recordStall(nodeId);
+          } else if (recipientId.equals(nodeId)) {
+            silenceStartNanosByNodeId.remove(nodeId);
           }
           callback.accept(response);
         });
@@ -88,8 +109,8 @@ final class VoterRequests {
     if (isBulkChannelResponsive(nodeId)) {
       return nodeId;
     }
-    long nowNanos = context.loop().getNanoTime();
-    long silenceNanos = nowNanos - silenceStartNanosByNodeId.computeIfAbsent(nodeId, _ -> nowNanos);
-    return silenceNanos < FORWARDING_DELAY.toNanos() ? nodeId : router.selectRecipient(nodeId);
+    return measureSilenceNanos(nodeId) < FORWARDING_DELAY.toNanos()
+        ? nodeId
+        : router.selectRecipient(nodeId);
   }
 }
