@@ -1,3 +1,5 @@
+Superseded in part by [one-release-queue](one-release-queue.md): one count bounds all calls, and the open bugs are fixed.
+
 # One failed release fenced a live owner
 
 2027-01-09. Found by an independent tester (a model), client part. The last fix in [blocking-release](blocking-release.md) caused it.

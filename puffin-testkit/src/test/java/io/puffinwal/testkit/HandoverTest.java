@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Standbys and the warm-up on real threads, with a callback executor. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -236,9 +235,6 @@ class HandoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A failed takeover starts the next turn while its own call still blocks",
-      withExceptions = AssertionError.class)
   void closedStandbyAddsNoBlockedCallBeforeAFailure() throws InterruptedException {
     List<String> names = IntStream.range(0, 17).mapToObj(index -> "ledger/" + index).toList();
     names.stream().map(client::openWriter).toList().forEach(CompletableFuture::join);
@@ -252,7 +248,7 @@ class HandoverTest {
       List<LogStandby> standbys =
           names.stream().map(name -> successor.openStandby(name, 0, records::addAll)).toList();
       try {
-        var _ =
+        List<CompletableFuture<LogWriter>> takeovers =
             successor.handOverLogs(
                 standbys,
                 name -> {
@@ -263,7 +259,11 @@ class HandoverTest {
 
         standbys.get(0).close();
 
-        assertThat(startedCalls.tryAcquire(2, TimeUnit.MINUTES)).as("a 17th call").isFalse();
+        assertThatThrownBy(takeovers.getFirst()::join).hasCauseInstanceOf(ClosedException.class);
+        standbys.getLast().waitForCatchUp().join();
+        assertThat(startedCalls.tryAcquire(3, TimeUnit.SECONDS)).as("a 17th call").isFalse();
+        callEnd.complete(true);
+        assertThat(takeovers.getLast()).succeedsWithin(Duration.ofMinutes(2));
       } finally {
         callEnd.complete(true);
       }
@@ -271,9 +271,40 @@ class HandoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The limit omits the calls that started before the first failure",
-      withExceptions = AssertionError.class)
+  @Tag("slow")
+  void takesOverTheOtherLogsWhileTheCallsOf16ClosedStandbysBlock() throws InterruptedException {
+    List<String> names = IntStream.range(0, 17).mapToObj(index -> "ledger/" + index).toList();
+    names.stream().map(client::openWriter).toList().forEach(CompletableFuture::join);
+    var startedCalls = new Semaphore(0);
+    var callEnd = new CompletableFuture<Boolean>();
+    try (PuffinClient successor =
+        PuffinClient.createBuilder(cluster.getEndpoints())
+            .setOperationTimeout(Duration.ofSeconds(30))
+            .setCallbackExecutor(executor)
+            .build()) {
+      List<LogStandby> standbys =
+          names.stream().map(name -> successor.openStandby(name, 0, records::addAll)).toList();
+      try {
+        List<CompletableFuture<LogWriter>> takeovers =
+            successor.handOverLogs(
+                standbys,
+                _ -> {
+                  startedCalls.release();
+                  return CompletableFuture.completedFuture(callEnd.join());
+                });
+        startedCalls.acquire(16);
+
+        standbys.subList(0, 16).forEach(LogStandby::close);
+
+        assertThat(takeovers.getLast()).succeedsWithin(Duration.ofMinutes(2));
+        assertThat(startedCalls.availablePermits()).isZero();
+      } finally {
+        callEnd.complete(true);
+      }
+    }
+  }
+
+  @Test
   void atMost16CallsBlockAfterAFailure() throws InterruptedException {
     List<String> names = IntStream.range(0, 40).mapToObj(index -> "ledger/" + index).toList();
     names.stream().map(client::openWriter).toList().forEach(CompletableFuture::join);
@@ -308,7 +339,9 @@ class HandoverTest {
 
         failedRelease.completeExceptionally(new IllegalStateException("The first release fails."));
 
-        assertThat(blockedCalls.tryAcquire(17, 2, TimeUnit.MINUTES)).as("17 calls").isFalse();
+        blockedCalls.acquire(15);
+        standbys.getLast().waitForCatchUp().join();
+        assertThat(blockedCalls.tryAcquire(2, 3, TimeUnit.SECONDS)).as("17 calls").isFalse();
       } finally {
         callEnd.complete(true);
       }
@@ -317,9 +350,6 @@ class HandoverTest {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "Two calls that outlast their takeovers presume the owner dead",
-      withExceptions = AssertionError.class)
   void requestsEveryReleaseAlthoughTwoStandbysCloseDuringTheirOwn() {
     // With calls of 3 s, the 320 releases take 60 s on 16 threads, and their timeout is 15 s.
     List<String> names = IntStream.range(0, 320).mapToObj(index -> "ledger/" + index).toList();

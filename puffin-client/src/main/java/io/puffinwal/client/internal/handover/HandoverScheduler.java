@@ -23,14 +23,12 @@ public final class HandoverScheduler {
 
   private final Function<String, ? extends CompletionStage<?>> releaseLog;
   private final Executor executor;
-
-  /** Requests the releases after {@link #firstFailure}. */
-  private final LateReleaseQueue lateReleases;
+  private final ReleaseQueue releases;
 
   /** Completes when a release has failed or timed out, which starts all remaining turns. */
   private final CompletableFuture<Boolean> firstFailure = new CompletableFuture<>();
 
-  /** Completes when no takeover may wait for {@link #lateReleases} any longer. */
+  /** Completes when no takeover may wait for {@link #releases} any longer. */
   private final CompletableFuture<Boolean> ownerLoss = new CompletableFuture<>();
 
   /**
@@ -40,7 +38,7 @@ public final class HandoverScheduler {
   public HandoverScheduler(
       Function<String, ? extends CompletionStage<?>> releaseLog, Executor executor) {
     this.executor = executor;
-    lateReleases = new LateReleaseQueue(executor, CONCURRENT_HANDOVER_COUNT);
+    releases = new ReleaseQueue(executor, CONCURRENT_HANDOVER_COUNT);
     this.releaseLog = requireNonNull(releaseLog);
   }
 
@@ -90,49 +88,47 @@ public final class HandoverScheduler {
     PendingRelease release = PendingRelease.wrapStage(response);
     var taskStart = new CompletableFuture<PendingRelease>();
     CompletableFuture<LogWriter> takeover = taskStart.thenCompose(standby::takeOverLog);
-    // A call that outlasts its release or its takeover may block lateReleases for ever.
-    BooleanSupplier isLateCallPending =
-        () -> isLate && releaseRequest.isDone() && !response.isDone();
+    var task =
+        new ReleaseQueue.Task(
+            () -> {
+              taskStart.complete(release);
+              if (takeover.isCompletedExceptionally() || release.isAborted()) {
+                // No open fences now, and the owner must not be presumed dead.
+                release.complete(true);
+              } else if (!release.isDone()) {
+                releaseRequest.complete(standby.getName());
+              }
+            },
+            isLate);
+    // A call that outlasts its release or its takeover may block the queue for ever.
+    BooleanSupplier isCallPending = () -> releaseRequest.isDone() && !response.isDone();
     var unused =
         release.thenAccept(
             isReleased -> {
               if (releaseRequest.isDone()
-                  && lateReleases.recordResult(isReleased) >= MAX_CONSECUTIVE_FAILURE_COUNT) {
+                  && releases.recordResult(isReleased) >= MAX_CONSECUTIVE_FAILURE_COUNT) {
                 signalEvent(ownerLoss);
               }
               if (!isReleased) {
                 signalEvent(firstFailure);
-                if (isLateCallPending.getAsBoolean()) {
+                if (isCallPending.getAsBoolean() && (releases.markOverdue(task) || isLate)) {
                   signalEvent(ownerLoss);
                 }
               }
             });
-    Executor queue = executor;
-    if (isLate) {
-      queue = lateReleases;
-      unused = ownerLoss.thenRun(() -> taskStart.complete(release));
-      var unusedResult =
-          takeover.whenComplete(
-              (writer, failure) -> {
-                // A standby's own failure says nothing about the owner, but two calls without
-                // a takeover could leave no thread for the others.
-                if (failure != null
-                    && isLateCallPending.getAsBoolean()
-                    && !lateReleases.tryAddPermitUntil(response)) {
+    unused = ownerLoss.thenRun(() -> taskStart.complete(release));
+    var unusedResult =
+        takeover.whenComplete(
+            (writer, failure) -> {
+              // A standby's own failure says nothing about the owner.
+              if (failure != null && isCallPending.getAsBoolean()) {
+                if (releases.markOverdue(task)) {
                   signalEvent(ownerLoss);
                 }
-              });
-    }
-    queue.execute(
-        () -> {
-          taskStart.complete(release);
-          if (takeover.isCompletedExceptionally() || release.isAborted()) {
-            // No open fences now, and the owner must not be presumed dead.
-            release.complete(true);
-          } else if (!release.isDone()) {
-            releaseRequest.complete(standby.getName());
-          }
-        });
+                releases.exemptFromLateLimit(task);
+              }
+            });
+    releases.addTask(task);
     return takeover;
   }
 
