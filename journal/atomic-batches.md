@@ -73,3 +73,61 @@ A range that ends inside a batch is extended, because cutting it back could retu
 | Always read the record at the point | After every takeover, logs without batches would pay a query and a read per truncation, and could not be truncated while that segment is unavailable |
 | Let the nodes refuse | The open segment's nodes do not store the earlier segments |
 | **A flag in the metadata entry, committed before the log's first batch is sent; only such logs read** | Chosen. It costs one metadata write in a log's lifetime. A truncation at the committed end or the settled end needs no read |
+
+## Cost
+
+One client appended 100-byte records to 100 logs of a three-node cluster on the same machine, in rounds of 40 records per log. Each figure is the CPU time of all the client's Java threads per record:
+the median of five phases of 200,000 records, after five phases of warm-up. The builds before and after the change ran alternately. Other work loaded the machine heavily, so latencies were not measured.
+
+| Append | ns per record |
+|---|---|
+| Single records, before | 876, 828, 813, 892 |
+| Single records, after | 858, 822, 842, 864 |
+| Batches of 2 | 728 |
+| Batches of 10 | 457 |
+| Batches of 40 | 404 |
+
+The difference for single records is below the spread between runs. Their bytes on the wire and on disk are unchanged, and the node's only new work is the mask, which was not measured.
+
+A batch always passes through the backlog, allocates its encoded copy and is checksummed twice. I expected a batch of two to be slower than two single records for those reasons, and planned a direct path into the frame.
+It was already cheaper, so that path was not built.
+
+## Verification
+
+Three fifths of the simulator's seeds append batches. Its oracle checks every durable position, commit position, trim index, truncation point and page end against the batches that the writers were given.
+In 1,000 seeds, 438 committed a batch and 197 refused a truncation inside one, and none failed. `verify faults` passed two rounds of wiped and killed nodes, pauses and closed connections, with 4,092 accepted batches,
+54 refused truncations and 6,762 takeovers.
+
+Each mutation below changed one expression of the product, and ran against the test of its path.
+
+| Path | Mutation | Caught by |
+|---|---|---|
+| Frame | The node indexes only the first chunk of an entry | REPLICA_STATE |
+| Restart | The replay ignores the later chunks of an uncommitted entry | STORE_RECOVERY |
+| Skip | An entry announces a commit end that is one too low | BATCH |
+| Watermark | The node commits an entry without its last record | BATCH |
+| Relay | The relayed position omits the last record | BATCH |
+| Tail copy | The copy omits the last record | BATCH |
+| Marker | The marker ends one record early | BATCH |
+| Join | The merged position omits the last record | BATCH |
+| Repair | The adopted commit position is one too low | BATCH |
+| Roll | The old segment is closed one record early | QUORUM_COMMIT |
+| R29, comparison | Batches of equal size count as equal | `RestoredWriterTest` |
+| R29, end | An end inside a pending batch does not count as a clone | `RestoredWriterTest` |
+| R29, pages | Each page is compared without the preceding one | The test did not finish, and was stopped after 150 s |
+| Stream | Pages are delivered as they arrive | BATCH |
+| Single read | The same | `BatchApiScenarioTest` |
+| Truncation | No check; the flag is not inherited; the first batch does not wait for the flag | `BatchApiScenarioTest`, for each |
+| Cursor | A commit is not rounded down | `BatchApiScenarioTest` |
+| Export | A record is written before its batch is complete | `WholeBatchFilterTest` |
+| Restore | Each record is imported alone | `RestorerTest` |
+
+Six of them also ran against up to 30 ordinary seeds. BATCH failed in 10 seeds for the marker, 3 for the relay, 4 for the tail copy, 1 for the join, 13 for the stream and 7 for the truncation.
+The history checker was tested with histories that split a batch in eight ways, but not against a mutated cluster.
+
+Three mutations survived at first, and each showed a gap in the tests:
+
+- **Watermark.** The oracle checked only durable states, and the next frame had corrected the commit position before a write included it. It now checks every commit position that a process uses.
+- **Restart.** The join scenario restarted a node that lacked the batch. A new scenario restarts the holder.
+- **R29, end.** The comparison of records or the clone's segment revealed every clone earlier. The check matters only once the clone's records are truncated and its segment is no longer listed.
+  Without it, the writer acknowledged a batch that was not in the log.

@@ -168,6 +168,7 @@ final class QuorumLogHistory {
   }
 
   private void checkCommit(Position position, Object source, boolean mayDiverge) {
+    checkBoundary(position.end(), "commit position", source);
     checkCommittedEnd(position.withoutTruncation(), source, mayDiverge);
     if (position.truncationIndex() != Position.NO_TRUNCATION && !mayDiverge) {
       checkCommittedTruncation(position.truncationIndex(), source);

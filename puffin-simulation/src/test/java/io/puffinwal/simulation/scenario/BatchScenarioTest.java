@@ -72,6 +72,21 @@ class BatchScenarioTest extends Scenario {
   }
 
   @RepeatedTest(2)
+  void restartRecoversAllChunksOfAnUncommittedBatch() {
+    startWriter();
+    suspendRepair();
+    List<AppendHistory> batch = sendBatchToZoneA();
+    SimulatedNode node = getVoter(ZONE_A);
+
+    node.losePower();
+    node.start();
+    waitUntil(node::isUp);
+    runMillis(1000);
+
+    assertThat(findReplica(node, batch.getLast()).getState().position().end()).isIn(2L, 32L);
+  }
+
+  @RepeatedTest(2)
   void laggingVoterSkipsAndRepairsBatches() {
     startWriter();
     Runnable restoreFrames = dropMessages(matchFrames().and(matchReceiverZones(ZONE_C)));

@@ -101,6 +101,35 @@ class RestoredWriterTest {
   }
 
   @Test
+  void truncatedRangeThatEndsInsideASentBatchDoesNotCommitIt() {
+    openWriters(1);
+    IntStream.range(0, copies.size())
+        .mapToObj(index -> appendBatch(index, "first", "second"))
+        .toList()
+        .forEach(this::waitForValue);
+    copies.get(ORIGINAL).takeSnapshot();
+    Runnable reconnect = cutLinks("copy0", "a0", "b0", "c0");
+    CompletableFuture<Long> outcome = appendBatch(ORIGINAL, "debit", "credit");
+    cluster.runFor(Duration.ofMillis(20));
+    copies.get(ORIGINAL).process.pause();
+    copies.get(RESTORED).restoreSnapshot(2, true);
+    waitForValue(appendRecord(RESTORED, "restored"));
+    PuffinClient successor = startClient("successor", "a0");
+    waitForValue(waitForValue(successor.openWriter(LOG_NAME)).truncateLog(4));
+    // Otherwise the segment of the restored copy would reveal it.
+    while (waitForValue(successor.describeLog(LOG_NAME)).segments().getFirst().epoch() == 1) {
+      cluster.runFor(Duration.ofSeconds(25));
+      assertThat(waitForValue(successor.openWriter(LOG_NAME)).getEpoch()).isLessThan(8);
+    }
+
+    reconnect.run();
+    copies.get(ORIGINAL).process.resume();
+
+    assertThatThrownBy(() -> waitForValue(outcome))
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
   void batchInFlightAtTheSnapshotCommitsOnceForBothCopies() {
     openWriters(1);
     CompletableFuture<Long> originalOutcome = appendBatch(ORIGINAL, "debit", "credit");
