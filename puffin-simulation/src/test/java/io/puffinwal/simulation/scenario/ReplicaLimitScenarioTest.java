@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.api.parallel.Resources;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Constant takeovers keep the replicas of a node within its limit. */
@@ -207,6 +209,7 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
   @EnabledIfSystemProperty(
       named = "slf4j.provider",
       matches = "org.slf4j.simple.SimpleServiceProvider")
+  @ResourceLock(Resources.SYSTEM_ERR)
   void repairLogsItsRefusalsOncePerTombstoneGeneration() {
     startCluster(
         createLargeSettings(1).withSessionLimits(SessionLimits.EMBEDDED.withMaxReplicaBytes(1)));
