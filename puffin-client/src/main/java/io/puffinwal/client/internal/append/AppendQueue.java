@@ -25,11 +25,14 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -386,13 +389,20 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** R29: returns the fingerprint of the first pending append. The appender must be closed. */
   public synchronized AppendFingerprint createFingerprint() {
-    PendingAppend append = requireNonNull(backlog.getFirst());
-    return new AppendFingerprint(
-        getName().toString(),
-        append.recordCount,
-        append.bodyBytes,
-        append.crc,
-        append.timestampMillis);
+    return requireNonNull(backlog.getFirst()).createFingerprint(getName().toString());
+  }
+
+  /**
+   * R29: returns {@link AppendFingerprint#matches} of each pending append, by its first sequence.
+   * The appender must be closed.
+   */
+  public synchronized NavigableMap<Long, Predicate<List<LogRecord>>> createMatchers() {
+    String logName = getName().toString();
+    NavigableMap<Long, Predicate<List<LogRecord>>> matcherBySequence = new TreeMap<>();
+    for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {
+      matcherBySequence.put(append.sequence, append.createFingerprint(logName)::matches);
+    }
+    return matcherBySequence;
   }
 
   /**

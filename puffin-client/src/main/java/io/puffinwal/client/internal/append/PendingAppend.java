@@ -51,4 +51,8 @@ final class PendingAppend {
     this.callback = callback;
     this.acceptedNanos = acceptedNanos;
   }
+
+  AppendFingerprint createFingerprint(String logName) {
+    return new AppendFingerprint(logName, recordCount, bodyBytes, crc, timestampMillis);
+  }
 }

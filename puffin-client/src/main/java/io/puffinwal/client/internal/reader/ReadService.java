@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -106,13 +107,12 @@ public final class ReadService {
     shared.ambiguousSequenceByEpoch().put(new SharedReadState.LogEpoch(name, epoch), startSequence);
   }
 
-  /** R29: makes {@link #resolveAppend} compare the log's record at {@code sequence}. */
-  public void recordUnknownAppend(
-      LogName name, long epoch, long sequence, Predicate<List<LogRecord>> isOwnBatch) {
+  /** R29: makes {@link #resolveAppend} compare each of these appends with the log's records. */
+  public void recordUnknownAppends(
+      LogName name, long epoch, NavigableMap<Long, Predicate<List<LogRecord>>> matcherBySequence) {
     shared
         .unknownAppends()
-        .addAppend(
-            new SharedReadState.LogEpoch(name, epoch), new UnknownAppend(sequence, isOwnBatch));
+        .addAppends(new SharedReadState.LogEpoch(name, epoch), matcherBySequence);
   }
 
   /** R13. */
@@ -583,8 +583,10 @@ public final class ReadService {
               range.contains(sequence) ? AppendOutcome.COMMITTED : AppendOutcome.ABSENT);
         };
     UnknownAppend append =
-        shared.unknownAppends().findAppend(new SharedReadState.LogEpoch(name, range.epoch()));
-    if (append == null || sequence < append.sequence() || !range.contains(sequence)) {
+        shared
+            .unknownAppends()
+            .findAppend(new SharedReadState.LogEpoch(name, range.epoch()), sequence);
+    if (append == null || !range.contains(sequence)) {
       complete.run();
     } else {
       compareAppend(

@@ -672,10 +672,7 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
           "A clone of this process has written in the same epoch: log={} epoch={}", name, epoch);
       context.reads().recordAmbiguousAppends(name, epoch, queue.getCommittedEnd());
     } else if (!areAbsent && hasPendingAppends()) {
-      context
-          .reads()
-          .recordUnknownAppend(
-              name, epoch, queue.getCommittedEnd(), queue.createFingerprint()::matches);
+      context.reads().recordUnknownAppends(name, epoch, queue.createMatchers());
     }
     queue.failAppends(epoch, requireNonNull(stopCause), areAbsent);
     onTerminated.accept(this);
