@@ -13,16 +13,19 @@ import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.runtime.Delivery;
+import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import io.puffinwal.storage.StoredLog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R29: a writer without a clone recovers after the loss of all its connections. */
 class WriterRecoveryScenarioTest extends Scenario {
@@ -148,8 +151,36 @@ class WriterRecoveryScenarioTest extends Scenario {
     }
   }
 
+  /** Each expiry of tombstones admits some of the logs, in no particular order. */
   @RepeatedTest(2)
   void repeatedLossesKeepTheHeapBoundAndTruncationsEndTheWait() {
+    List<AppendHistory> appends = truncateLogsAfterRepeatedLosses();
+
+    // The first expiry follows the truncations by about 48 s, and the second by 78 s.
+    scheduler.runFor(TIMEOUT);
+    assertThat(appends).anyMatch(AppendHistory::isAcknowledged);
+    runMillis(25_000);
+    assertThat(appends).allMatch(AppendHistory::isAcknowledged);
+  }
+
+  /** About a third of the seeds need the second expiry. */
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value =
+          "R15: a truncated segment counts toward the replica limit until its tombstone expires",
+      withExceptions = AssertionError.class)
+  void truncationsEndEveryWaitWithinTheTimeout() {
+    for (long seed = 1; seed <= 30; seed++) {
+      scheduler = new Scheduler(seed, null);
+      List<AppendHistory> appends = truncateLogsAfterRepeatedLosses();
+
+      waitUntil(() -> appends.stream().allMatch(AppendHistory::isAcknowledged));
+    }
+  }
+
+  /** Returns the appends that are pending at the replica limit. */
+  private List<AppendHistory> truncateLogsAfterRepeatedLosses() {
     List<SimulatedWriter> writers = startWritersNearTheReplicaLimit();
     List<AppendHistory> appends = new ArrayList<>();
     for (int count = 0; count < 4; count++) {
@@ -158,19 +189,11 @@ class WriterRecoveryScenarioTest extends Scenario {
       runMillis(3000);
       assertThat(getVoter(ZONE_A).getGauges().replicaCount()).isLessThan(MAX_COPY_COUNT);
     }
-    appends.removeIf(Objects::isNull);
-    assertThat(appends).anyMatch(append -> !append.isAcknowledged());
+    appends.removeIf(append -> append == null || append.isAcknowledged());
+    assertThat(appends).isNotEmpty();
 
     writers.forEach(each -> each.truncateLog(each.getCommittedEndSequence()));
-
-    // Each expiry of tombstones admits some of the logs, in no particular order.
-    long deadlineNanos = scheduler.getNowNanos() + 2 * TIMEOUT.toNanos();
-    appends.removeIf(AppendHistory::isAcknowledged);
-    while (!appends.isEmpty()) {
-      waitUntil(() -> appends.stream().anyMatch(AppendHistory::isAcknowledged));
-      appends.removeIf(AppendHistory::isAcknowledged);
-    }
-    assertThat(scheduler.getNowNanos()).isLessThan(deadlineNanos);
+    return appends;
   }
 
   @RepeatedTest(2)
