@@ -78,11 +78,11 @@ public record MetadataEntry(
 
   /**
    * R13: returns the epoch of an open with the fencing token {@code token}. Skipped epochs do not
-   * count, so that they refuse no token. A token from the offset on is an epoch itself, because the
-   * application may have derived it from one.
+   * count, so that they refuse no token. A token from {@link Reservation#MIN_SKIP_EPOCH} on is an
+   * epoch itself, because the application may have derived it from one.
    */
   public long translateToken(long token) {
-    return token < tokenOffset && token <= Long.MAX_VALUE - tokenOffset
+    return token < Reservation.MIN_SKIP_EPOCH && token <= Long.MAX_VALUE - tokenOffset
         ? tokenOffset + token
         : token;
   }

@@ -8,6 +8,12 @@ package io.puffinwal.protocol.metadatalog;
  * refuses the source's tokens without having reached their epoch.
  */
 public final class Reservation {
+  /**
+   * An open that skips the source's epochs has at least this epoch, and a token offset applies only
+   * to lower tokens. A token that is derived from such an epoch is therefore never translated.
+   */
+  public static final long MIN_SKIP_EPOCH = 100_000_000_000_000L;
+
   private static final long MAX_SOURCE_EPOCH = 1L << 62;
   private static final long OFFSET = MAX_SOURCE_EPOCH - 1;
 
@@ -26,6 +32,15 @@ public final class Reservation {
     return isClusterRestored && entry.epoch() == MetadataEntry.NONE.epoch()
         ? entry.withHistory(entry.history().withOldestResolvableEpoch(OFFSET))
         : entry;
+  }
+
+  /**
+   * Returns true if an open with the token {@code value} may have had another epoch. The offset is
+   * no evidence, because a later open can have cleared it.
+   */
+  public static boolean mayBeTranslatedToken(
+      long value, MetadataEntry entry, boolean isClusterRestored) {
+    return isClusterRestored && value < MIN_SKIP_EPOCH && entry.epoch() >= MIN_SKIP_EPOCH;
   }
 
   /** Returns the oldest resolvable epoch that states {@code lastSourceEpoch}. */

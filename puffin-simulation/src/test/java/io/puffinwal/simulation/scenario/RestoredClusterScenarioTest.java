@@ -10,6 +10,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeExpiredException;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StartRestore;
 import io.puffinwal.protocol.message.StartRestore.ExpiredConsumer;
 import io.puffinwal.server.admin.AdminClient;
@@ -49,6 +50,55 @@ class RestoredClusterScenarioTest extends DirectClientScenario {
     assertThat(waitForResult(client.openWriter("log", epoch + 1)).getEpoch()).isEqualTo(epoch + 1);
 
     assertFenced(client, "log", 100, epoch);
+  }
+
+  @RepeatedTest(2)
+  void tokenThatIsDerivedFromAnEarlierEpochIsRefused() {
+    PuffinClient client = restoreCluster();
+    long firstEpoch = waitForResult(client.openWriter("omitted")).getEpoch();
+    waitForResult(client.openWriter("omitted"));
+    LogWriter owner = waitForResult(client.openWriter("omitted"));
+
+    assertFenced(client, "omitted", firstEpoch - 1, firstEpoch, firstEpoch + 1);
+
+    assertResolvesAppend(client, owner);
+  }
+
+  @RepeatedTest(2)
+  void restoreOfARestoredLogAcceptsOnlyEpochsAboveItsSource() {
+    PuffinClient client = restoreCluster();
+    long sourceEpoch = waitForResult(client.openWriter("log")).getEpoch();
+    importLog("copy", sourceEpoch, sourceEpoch - LAST_SOURCE_TOKEN);
+    assertFenced(client, "copy", sourceEpoch - 1, sourceEpoch);
+
+    LogWriter writer = waitForResult(client.openWriter("copy", sourceEpoch + 1));
+
+    assertThat(writer.getEpoch()).isEqualTo(sourceEpoch + 1);
+    assertResolvesAppend(client, writer);
+    assertExpired(client, "copy", sourceEpoch);
+  }
+
+  @RepeatedTest(2)
+  void translatedTokenIsExpiredIfAnEarlierTokenEndedTheReservation() {
+    PuffinClient client = restoreCluster();
+    Runnable resumeSkip =
+        dropMessages(
+            delivery -> delivery.message() instanceof Seal seal && seal.epoch() > 1_000_000);
+    CompletableFuture<LogWriter> openWithoutToken = connectClient().openWriter("log");
+    runMillis(500);
+    LogWriter firstWriter = waitForResult(client.openWriter("log", 8));
+    long firstSequence = waitForResult(firstWriter.appendRecord(new byte[] {1}));
+    resumeSkip.run();
+    waitForResult(openWithoutToken);
+
+    LogWriter writer = waitForResult(client.openWriter("log", 9));
+
+    assertResolvesAppend(client, writer);
+    assertExpired(client, "log", 9);
+    assertThat(waitForResult(client.resolveAppend("log", 8, firstSequence)))
+        .isEqualTo(AppendOutcome.COMMITTED);
+    waitForResult(client.openWriter("log", writer.getEpoch() + 1));
+    assertExpired(client, "log", 9);
   }
 
   @RepeatedTest(2)

@@ -148,6 +148,10 @@ public final class ReadService {
             scope.fail(new OutcomeExpiredException(name.toString(), epoch, oldestEpoch));
           } else if (entry.epoch() == 0) {
             scope.fail(new LogNotFoundException(name.toString()));
+          } else if (Reservation.mayBeTranslatedToken(epoch, entry, cluster.getState().isRestored())
+              && entry.history().findRange(epoch) == null) {
+            scope.fail(
+                new OutcomeExpiredException(name.toString(), epoch, Reservation.MIN_SKIP_EPOCH));
           } else if (range != null) {
             completeResolve(scope, name, range, sequence, future);
           } else {

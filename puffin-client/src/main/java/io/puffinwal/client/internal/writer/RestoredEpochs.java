@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.writer;
 
+import static io.puffinwal.protocol.metadatalog.Reservation.MIN_SKIP_EPOCH;
 import static java.util.Objects.requireNonNullElse;
 
 import io.puffinwal.client.internal.cluster.ClientSettings;
@@ -26,7 +27,8 @@ final class RestoredEpochs {
   /** The count grows with the Unix time, so it covers the epochs that the source has skipped. */
   private static final long SKIPPED_EPOCHS_PER_MILLISECOND = 1024;
 
-  private static final long MIN_SKIPPED_EPOCH_COUNT = 1L << 32;
+  /** Exceeds the number of opens without a token that a source has had since its export. */
+  private static final long TOKEN_OFFSET_MARGIN = 1L << 32;
 
   /** The least distance from the source's last known epoch to a time-based epoch: 64 ms. */
   private static final long MIN_EPOCH_DISTANCE = 1L << 16;
@@ -70,7 +72,7 @@ final class RestoredEpochs {
    * Returns true if a refusal of {@code epoch} for {@code promise} may be due to skipped epochs.
    */
   boolean mayTranslateToken(long epoch, long promise) {
-    return token != null && token == epoch && promise >= MIN_SKIPPED_EPOCH_COUNT;
+    return token != null && token == epoch && epoch < MIN_SKIP_EPOCH && promise >= MIN_SKIP_EPOCH;
   }
 
   /** Returns the least epoch that this open may have after {@code storedDonor}, or 0 for any. */
@@ -82,10 +84,12 @@ final class RestoredEpochs {
     }
     long firstEpoch = Reservation.getLastEpoch(donor) + 1;
     if (token != null) {
-      return firstEpoch;
+      // The margin applies only to translated tokens. Others must exceed the source's last epoch.
+      boolean hasMargin = donor.tokenOffset() > 0 && token >= MIN_SKIP_EPOCH;
+      return hasMargin ? firstEpoch - TOKEN_OFFSET_MARGIN : firstEpoch;
     }
     long timeBasedEpoch =
-        MIN_SKIPPED_EPOCH_COUNT + Math.max(0, firstSealMillis) * SKIPPED_EPOCHS_PER_MILLISECOND;
+        MIN_SKIP_EPOCH + Math.max(0, firstSealMillis) * SKIPPED_EPOCHS_PER_MILLISECOND;
     // A later restore that does not know this epoch exceeds it only if it is at most
     // timeBasedEpoch.
     if (firstEpoch <= timeBasedEpoch - MIN_EPOCH_DISTANCE) {
@@ -124,7 +128,7 @@ final class RestoredEpochs {
 
   /** An open can lose the race to end a reservation, and leave its high promise behind. */
   private boolean followsSkip(MetadataEntry donor, MetadataEntry next) {
-    return isClusterRestored && next.epoch() - donor.epoch() >= MIN_SKIPPED_EPOCH_COUNT;
+    return Reservation.mayBeTranslatedToken(donor.epoch(), next, isClusterRestored);
   }
 
   /** The log then refuses both its own earlier tokens and those of its source. */
@@ -133,7 +137,7 @@ final class RestoredEpochs {
     long sourceEpoch = requireNonNullElse(lastSourceEpoch, 0L);
     long lastToken = Math.max(ownEpoch - next.tokenOffset(), sourceEpoch - sourceTokenOffset);
     // Each later open without a token has raised the source's offset.
-    long minOffset = sourceTokenOffset == 0 ? 0 : sourceTokenOffset + MIN_SKIPPED_EPOCH_COUNT;
+    long minOffset = sourceTokenOffset == 0 ? 0 : sourceTokenOffset + TOKEN_OFFSET_MARGIN;
     long tokenOffset = limitTokenOffset(Math.max(next.tokenOffset(), minOffset), lastToken);
     long lastEpoch = Math.max(Math.max(ownEpoch, sourceEpoch), tokenOffset + lastToken);
     return next.withTokenOffset(tokenOffset)
@@ -144,6 +148,6 @@ final class RestoredEpochs {
   /** Returns 0 if an entry cannot store {@code offset}, or it would translate no later token. */
   private long limitTokenOffset(long offset, long lastToken) {
     boolean isSupported = cluster.getState().featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL;
-    return isSupported && lastToken < offset ? offset : 0;
+    return isSupported && lastToken < MIN_SKIP_EPOCH ? offset : 0;
   }
 }
