@@ -41,6 +41,7 @@ That is one path for files and pipes, and gives random access to each log. It co
 | **Import, keep the writers open, register and commit, then truncate** (chosen) | One open per log, and no record is held longer than in the source |
 
 A cursor beyond the restored end is lowered to it, because the consumer would otherwise skip the records that replace the missing ones. The restoring principal opens each consumer to commit for it, and then assigns it to its owner.
+At first it assumed that an assigned consumer needs no further commit. An independent tester (a model) imported two prefixes of one export with TLS, and the second import was refused at every repetition, after it had appended its records. It now assigns such a consumer to itself first.
 A consumer that had expired is registered as expired; otherwise its next open would succeed and skip records silently.
 
 ## The recreated segment

@@ -64,8 +64,12 @@ final class ConsumerRestorer {
         continue;
       }
       List<LogPage> pages = listUncommittedPages(consumer);
-      // A restored consumer is not opened again, because it belongs to another principal.
-      if (!pages.isEmpty() || unregisteredConsumers.contains(consumer)) {
+      boolean isRegistered = !unregisteredConsumers.contains(consumer);
+      if (!isRegistered || !pages.isEmpty()) {
+        if (isRegistered) {
+          // Only the owner can commit, and a restore of other logs may have assigned it already.
+          admin.acquireConsumer(consumer);
+        }
         try (LogConsumer instance =
             client.openConsumer(consumer.name(), consumer.logPrefix()).join()) {
           pages.stream()

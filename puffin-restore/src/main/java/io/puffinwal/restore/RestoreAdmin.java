@@ -10,6 +10,9 @@ public interface RestoreAdmin {
    */
   void startRestore(List<SourceConsumer> expiredConsumers);
 
+  /** Gives the registered {@code consumer} to the principal of the restoring client. */
+  void acquireConsumer(SourceConsumer consumer);
+
   /**
    * Gives {@code consumer} to its {@link SourceConsumer#principal}, which may be empty. Until then
    * it belongs to the principal of the restoring client.

@@ -286,6 +286,9 @@ class RestorerTest {
           }
 
           @Override
+          public void acquireConsumer(SourceConsumer consumer) {}
+
+          @Override
           public void assignConsumer(SourceConsumer consumer) {
             if (remainingStepCount.getAndDecrement() <= 0) {
               throw new IllegalStateException("Injected failure of a request");

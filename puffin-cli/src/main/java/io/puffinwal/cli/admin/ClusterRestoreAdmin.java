@@ -4,17 +4,25 @@ import io.puffinwal.console.ClientOptions;
 import io.puffinwal.protocol.message.StartRestore;
 import io.puffinwal.restore.RestoreAdmin;
 import io.puffinwal.restore.SourceConsumer;
+import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the administrative requests of a restore to the cluster of a command's flags. */
 public final class ClusterRestoreAdmin implements RestoreAdmin, AutoCloseable {
   private final AdminConnection connection;
-  private final boolean usesTls;
+
+  /** The principal of the command's certificate, or null without TLS. */
+  private final @Nullable String principal;
 
   public ClusterRestoreAdmin(ClientOptions options) {
     connection = AdminConnection.open(options);
-    usesTls = options.getTlsFiles().isPresent();
+    principal =
+        options
+            .getTlsFiles()
+            .map(files -> TlsMaterial.getPrincipal(TlsMaterial.load(files).getCertificate()))
+            .orElse(null);
   }
 
   @Override
@@ -31,6 +39,13 @@ public final class ClusterRestoreAdmin implements RestoreAdmin, AutoCloseable {
                     .toList()));
   }
 
+  @Override
+  public void acquireConsumer(SourceConsumer consumer) {
+    if (principal != null) {
+      connection.getAdmin().assignConsumer(consumer.name(), principal);
+    }
+  }
+
   /** A failure only warns: the consumer keeps its records, and its opens name the wrong owner. */
   @Override
   public void assignConsumer(SourceConsumer consumer) {
@@ -40,7 +55,7 @@ public final class ClusterRestoreAdmin implements RestoreAdmin, AutoCloseable {
       } catch (ClusterOperationException.Refused e) {
         printOwnerWarning(consumer, String.valueOf(e.getMessage()));
       }
-    } else if (usesTls) {
+    } else if (principal != null) {
       printOwnerWarning(consumer, "It had no owner in the source.");
     }
   }
