@@ -42,6 +42,8 @@ That is one path for files and pipes, and gives random access to each log. It co
 
 A cursor beyond the restored end is lowered to it, because the consumer would otherwise skip the records that replace the missing ones. The restoring principal opens each consumer to commit for it, and then assigns it to its owner.
 At first it assumed that an assigned consumer needs no further commit. An independent tester (a model) imported two prefixes of one export with TLS, and the second import was refused at every repetition, after it had appended its records. It now assigns such a consumer to itself first.
+An existing log must still hold the records that a consumer needs. That check at first skipped consumers that the cluster has. So after an import of a 0.3 file and a start of the consumer, an import of a new export reported
+its truncated records as restored, and the consumer skipped them. The check now uses the sequence at which that consumer would resume.
 A consumer that had expired is registered as expired; otherwise its next open would succeed and skip records silently.
 
 ## The recreated segment

@@ -8,7 +8,7 @@ import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinClient;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -21,8 +21,11 @@ final class ConsumerRestorer {
   private final PuffinClient client;
   private final RestoreSource source;
 
-  /** The source's consumers that the cluster lacked at the start of the restore. */
-  private final List<SourceConsumer> unregisteredConsumers = new ArrayList<>();
+  /**
+   * The resume sequences, by log name, of each unexpired consumer of the source that the cluster
+   * had at the start of the restore.
+   */
+  private final Map<String, Map<String, Long>> storedCursorsByConsumerName = new HashMap<>();
 
   /** Fails if the cluster has a consumer of the source with another prefix. Changes nothing. */
   ConsumerRestorer(PuffinClient client, RestoreSource source) {
@@ -31,28 +34,33 @@ final class ConsumerRestorer {
     List<ConsumerInfo> registered = client.listConsumers().join();
     for (SourceConsumer consumer : source.listConsumers()) {
       if (registered.contains(new ConsumerInfo(consumer.name(), consumer.logPrefix()))) {
-        continue;
-      }
-      if (registered.stream().anyMatch(other -> other.name().equals(consumer.name()))) {
+        if (!consumer.isExpired()) {
+          storedCursorsByConsumerName.put(
+              consumer.name(),
+              client.listConsumerCursors(consumer.name()).join().stream()
+                  .collect(toMap(ConsumerCursor::logName, ConsumerCursor::sequence)));
+        }
+      } else if (registered.stream().anyMatch(other -> other.name().equals(consumer.name()))) {
         throw new RestoreException(
             "consumer=%s exists with another prefix than sourceLogPrefix=%s. Nothing was changed. Drop it, or restore into another cluster."
                 .formatted(consumer.name(), consumer.logPrefix()));
       }
-      unregisteredConsumers.add(consumer);
     }
   }
 
   /**
    * Fails if {@code log} exists in the cluster from {@code startSequence} on, and nothing has held
-   * the earlier records that a consumer needs.
+   * the earlier records that a consumer needs. A consumer that was registered after their release
+   * does not hold them.
    */
   void verifyHeldRecords(SourceLog log, long startSequence) {
-    for (SourceConsumer consumer : unregisteredConsumers) {
-      if (consumer.followsLog(log) && consumer.getResumeSequence(log) < startSequence) {
+    for (SourceConsumer consumer : source.listConsumers()) {
+      long heldSequence = Math.min(startSequence, getStoredCursor(consumer, log, startSequence));
+      if (consumer.followsLog(log) && consumer.getResumeSequence(log) < heldSequence) {
         throw new RestoreException(
-            "log=%s exists without sequences=[%d,%d), which consumer=%s has not committed. Nothing was changed. Restore into another cluster."
+            "log=%s exists without sequences=[%d,%d), which consumer=%s has not committed in the source. Nothing was changed. Restore into another cluster."
                 .formatted(
-                    log.name(), consumer.getResumeSequence(log), startSequence, consumer.name()));
+                    log.name(), consumer.getResumeSequence(log), heldSequence, consumer.name()));
       }
     }
   }
@@ -64,7 +72,7 @@ final class ConsumerRestorer {
         continue;
       }
       List<LogPage> pages = listUncommittedPages(consumer);
-      boolean isRegistered = !unregisteredConsumers.contains(consumer);
+      boolean isRegistered = storedCursorsByConsumerName.containsKey(consumer.name());
       if (!isRegistered || !pages.isEmpty()) {
         if (isRegistered) {
           // Only the owner can commit, and a restore of other logs may have assigned it already.
@@ -83,19 +91,20 @@ final class ConsumerRestorer {
 
   /** Returns a page that ends at the source's cursor for each log whose cursor is lower. */
   private List<LogPage> listUncommittedPages(SourceConsumer consumer) {
-    Map<String, Long> storedCursors =
-        unregisteredConsumers.contains(consumer)
-            ? Map.of()
-            : client.listConsumerCursors(consumer.name()).join().stream()
-                .collect(toMap(ConsumerCursor::logName, ConsumerCursor::sequence));
     return source.listLogs().stream()
         .filter(consumer::followsLog)
         .filter(
             log ->
                 consumer.getResumeSequence(log)
-                    > storedCursors.getOrDefault(log.name(), log.firstSequence()))
+                    > getStoredCursor(consumer, log, log.firstSequence()))
         .map(log -> createPage(log.name(), consumer.getResumeSequence(log)))
         .toList();
+  }
+
+  private long getStoredCursor(SourceConsumer consumer, SourceLog log, long defaultSequence) {
+    return storedCursorsByConsumerName
+        .getOrDefault(consumer.name(), Map.of())
+        .getOrDefault(log.name(), defaultSequence);
   }
 
   /** A commit uses only the sequence of a page's last record. */

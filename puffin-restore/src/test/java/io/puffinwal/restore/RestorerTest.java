@@ -202,6 +202,15 @@ class RestorerTest {
   }
 
   @Test
+  void refusesAConsumerThatWasRegisteredAfterARestoreWithoutItsRecords() {
+    restore(List.of(createLog(HELD_LOG.name(), 16, 16, 20)));
+    client.openConsumer("lagging", "ledger/").join().close();
+
+    assertThatThrownBy(() -> restore(List.of(HELD_LOG), LAGGING_CONSUMER))
+        .hasMessageContaining("without sequences=[12,16), which consumer=lagging");
+  }
+
+  @Test
   void restoresRecordsFromTheFutureOnlyWithCappedTimestamps() {
     long futureMillis = System.currentTimeMillis() + Duration.ofDays(365).toMillis();
     SourceLog log = new SourceLog("ledger/future", 0, 0, 2, false, 1, 0, futureMillis);
