@@ -62,3 +62,25 @@ Using the end sequence as the fencing token would save that read. It was rejecte
 - Logs that failed on every member counted as load wherever they were being retried, so the balancer moved intact logs back and forth. They now count only when a new owner is chosen.
 - With 1,000 members and 200,000 logs a join moved 293 logs instead of 200: each donor fell one slot below the others, who then refilled it. Members within one slot of the mean now exchange nothing.
 - A plan visits every unit on the coordinator's loop, and delays the steps of moves meanwhile. With sorted maps and streams it took 45 ms of CPU time for 100 members and 40,000 logs, and 63 ms for 1,000 and 1,000,000. Hash maps and loops take 9 and 26-31 ms. The first plan of a cold JVM takes 0.35-0.4 s.
+
+## Measurements
+
+`GroupScaleTest` with `-DmemberCount=1000 -DlogCount=1000000` runs the real client and three simulated nodes, with workers that open no logs. Traffic is the median member's, in both directions.
+The coordinator and its first candidate also receive every heartbeat, so theirs grows with the members.
+
+| 1,000 members | 200,000 logs | 1,000,000 logs |
+|---|---|---|
+| Idle traffic, bytes/s | 4,645 | 4,663 |
+| Further bytes during one join | 2,434 | 4,602 |
+| The new member's bytes until its admission | 648,953 | 647,620 |
+| Logs that the join moved, all to the new member | 178 | 940 |
+| From a member's death until its logs have new owners, simulated | 1.2 s | 1.2 s |
+
+With real logs in the simulator, whose zones are 2 ms apart and whose processes use no CPU time, the scenarios hold these bounds: 2 s after a killed member or coordinator, 3 s after the loss of the
+coordinator's zone, and 50 ms from an owner's `stopServing` to its successor's `startServing` in a deploy. Without the candidate that follows all heartbeats, a killed coordinator's logs took 2.44 s.
+
+In one run of `LedgerIT`, with three processes and twelve small shards on a shared machine, a payment waited at most 1.27 s after the coordinator's SIGKILL and 1.10 s after another member's.
+Nothing has been measured at the customer's load, so standbys are the default by design and not yet by a comparison with snapshots alone.
+
+Each of these mutations fails a test: no proof of ownership before a response, an open without its token, no grace after an outage, no truncation in place of a refused heartbeat, no candidate that follows
+the heartbeats, no backoff for a crashing member, an older snapshot that replaces a later one, a truncation before the save, a response from a state that has thrown, and no deletion of heartbeat logs.

@@ -5,6 +5,7 @@ import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.UnavailableException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,6 +33,15 @@ public interface OwnedLog {
    * @throws IllegalArgumentException if the payload exceeds {@link LogWriter#MAX_PAYLOAD_BYTES}
    */
   CompletableFuture<Long> appendRecord(byte[] payload);
+
+  /**
+   * Like {@link #appendRecord}, for an {@linkplain LogWriter#appendBatch(List) atomic batch}, with
+   * that method's limits and exceptions. On every member, no request or snapshot runs between the
+   * records of a batch.
+   *
+   * @return a future with the first record's sequence, completed after the last one is applied
+   */
+  CompletableFuture<Long> appendBatch(List<byte[]> payloads);
 
   /**
    * Checks with a majority of zones that no other process has taken the log over. Requests do that

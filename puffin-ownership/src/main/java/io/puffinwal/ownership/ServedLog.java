@@ -1,5 +1,6 @@
 package io.puffinwal.ownership;
 
+import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.ClosedException;
@@ -12,10 +13,12 @@ import io.puffinwal.ownership.internal.io.SerialExecutor;
 import io.puffinwal.ownership.internal.io.SerialExecutor.CallbackFuture;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +86,19 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   @Override
   public CompletableFuture<Long> appendRecord(byte[] payload) {
     byte[] copy = payload.clone();
+    return startAppend(
+        List.of(copy), callback -> writer.appendRecord(copy, 0, copy.length, callback));
+  }
+
+  @Override
+  public CompletableFuture<Long> appendBatch(List<byte[]> payloads) {
+    List<byte[]> copies = payloads.stream().map(byte[]::clone).toList();
+    return startAppend(copies, callback -> writer.appendBatch(copies, callback));
+  }
+
+  /** {@code append} passes {@code payloads} to the writer, and returns the first sequence. */
+  private CompletableFuture<Long> startAppend(
+      List<byte[]> payloads, ToLongFunction<AppendCallback> append) {
     CompletableFuture<Long> result = new CallbackFuture<>();
     synchronized (this) {
       try {
@@ -92,13 +108,10 @@ final class ServedLog<S extends LogState> implements OwnedLog {
         }
         checkPendingCount(writerCalls);
         long sequence =
-            writer.appendRecord(
-                copy,
-                0,
-                copy.length,
+            append.applyAsLong(
                 (appended, failure) ->
-                    serial.execute(() -> finishAppend(appended, copy, failure, result)));
-        acceptedEndSequence = sequence + 1;
+                    serial.execute(() -> finishAppend(appended, payloads, failure, result)));
+        acceptedEndSequence = sequence + payloads.size();
         writerCalls.put(result, () -> createUnknownOutcome(sequence));
       } catch (AppendRejectedException e) {
         result.completeExceptionally(e);
@@ -269,15 +282,15 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   /** The stages of {@code result} read the state, so it succeeds only if the state is current. */
   private void finishAppend(
       long sequence,
-      byte[] payload,
+      List<byte[]> payloads,
       @Nullable PuffinException failure,
       CompletableFuture<Long> result) {
     try {
       if (failure == null && !scope.isClosed() && sequence == replica.getNextSequence()) {
         isStateIntact = false;
-        replica.applyRecord(sequence, payload);
+        payloads.forEach(payload -> replica.applyRecord(replica.getNextSequence(), payload));
         isStateIntact = true;
-        committedEndSequence = sequence + 1;
+        committedEndSequence = replica.getNextSequence();
         result.complete(sequence);
         onApplied.run();
       }

@@ -43,7 +43,7 @@ final class DescribeCommand implements Runnable, ReadOnlyCommand {
 
   @Override
   public void run() {
-    try (PuffinClient client = clientOptions.createClientBuilder().build();
+    try (PuffinClient client = clientOptions.createClientBuilder().setZone("").build();
         GroupRouter router = GroupRouter.open(client, name).join()) {
       if (!GroupRouter.listGroups(client).join().contains(name)) {
         throw new CommandException(

@@ -23,7 +23,7 @@ final class ListCommand implements Runnable, ReadOnlyCommand {
   @Override
   public void run() {
     List<GroupSummary> groups = new ArrayList<>();
-    try (PuffinClient client = clientOptions.createClientBuilder().build()) {
+    try (PuffinClient client = clientOptions.createClientBuilder().setZone("").build()) {
       for (String name : GroupRouter.listGroups(client).join()) {
         try (GroupRouter router = GroupRouter.open(client, name).join()) {
           Instant startTime = Instant.now();

@@ -37,6 +37,7 @@ final class CheckedState implements LogState {
   private Phase phase = Phase.NEW;
   private long endSequence;
   private long digest;
+  private boolean isInsideBatch;
 
   CheckedState(SimulatedMember member, String logName, GroupOracle.History history) {
     this.member = member;
@@ -63,6 +64,7 @@ final class CheckedState implements LogState {
     member.injectFailure(StateMethod.APPLY_RECORD, logName);
     phase = phase == Phase.NEW ? Phase.FOLLOWING : phase;
     endSequence++;
+    isInsideBatch = ByteBuffer.wrap(payload).getInt(Long.BYTES) > 0;
     digest = GroupOracle.extendDigest(digest, requestId);
   }
 
@@ -122,6 +124,11 @@ final class CheckedState implements LogState {
   }
 
   private void checkPhase(Set<Phase> expectedPhases, String call) {
+    // Only a state that has thrown is stopped inside a batch.
+    history.check(
+        !isInsideBatch || Set.of("applyRecord", "stopServing", "close").contains(call),
+        Invariant.SEQUENCE_ORDER,
+        "gets " + call + " inside a batch on " + member);
     history.check(
         expectedPhases.contains(phase),
         Invariant.NO_UNEXPECTED_ERROR,

@@ -12,9 +12,12 @@ import java.util.Set;
 
 /**
  * Checks what the states and the requests of all members observe against one history per log. Each
- * record holds the unique id of its request.
+ * record holds a unique id, and the number of records that follow it in its batch.
  */
 final class GroupOracle {
+  /** The size of a batch. The first record has the id of the request. */
+  static final int IDS_PER_REQUEST = 3;
+
   /** The history of one log. */
   final class History {
     private final String logName;

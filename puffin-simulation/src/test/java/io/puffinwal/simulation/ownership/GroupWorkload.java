@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Sends appends and reads to every member that believes it serves a log, outdated ones included,
@@ -55,8 +56,17 @@ final class GroupWorkload {
   CompletableFuture<Long> sendRequest(SimulatedMember member, String logName, boolean isAppend) {
     GroupOracle.History history = simulation.oracle.getHistory(logName);
     long minEndSequence = history.respondedEndSequence + (isAppend ? 1 : 0);
-    long requestId = ++lastRequestId;
-    byte[] payload = ByteBuffer.allocate(payloadBytes).putLong(requestId).array();
+    long requestId = ++lastRequestId * GroupOracle.IDS_PER_REQUEST;
+    int recordCount = random.pickInt(1, 1, GroupOracle.IDS_PER_REQUEST);
+    List<byte[]> payloads =
+        IntStream.range(0, recordCount)
+            .mapToObj(
+                index ->
+                    ByteBuffer.allocate(payloadBytes)
+                        .putLong(requestId + index)
+                        .putInt(recordCount - 1 - index)
+                        .array())
+            .toList();
     CompletableFuture<Long> response =
         isAppend
             ? member
@@ -64,7 +74,9 @@ final class GroupWorkload {
                 .submitRequest(
                     logName,
                     (state, log) ->
-                        log.appendRecord(payload)
+                        (recordCount == 1
+                                ? log.appendRecord(payloads.getFirst())
+                                : log.appendBatch(payloads))
                             .thenApply(
                                 sequence -> {
                                   history.checkRecord(sequence, requestId);

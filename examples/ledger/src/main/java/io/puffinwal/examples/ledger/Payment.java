@@ -1,15 +1,18 @@
 package io.puffinwal.examples.ledger;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
- * A transfer between two accounts of one shard. It is one record, so no crash can separate its
- * debit from its credit.
+ * A transfer between two accounts of one shard. Its debit and its credit are two records of one
+ * atomic batch, so no crash can separate them. Each holds the payment and then its type.
  *
  * @param number counts the payer's payments from 0; with {@code payer} it is the idempotency key
  */
 record Payment(int payer, long number, int payee, long amountCents) {
-  static final int SIZE_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
+  static final int SIZE_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES + 1;
+  private static final byte DEBIT = 'D';
+  private static final byte CREDIT = 'C';
 
   Payment {
     if (number < 0 || amountCents <= 0) {
@@ -27,12 +30,22 @@ record Payment(int payer, long number, int payee, long amountCents) {
     return new Payment(record.getInt(), record.getLong(), record.getInt(), record.getLong());
   }
 
-  byte[] encodeRecord() {
+  static boolean isDebit(byte[] payload) {
+    return payload[payload.length - 1] == DEBIT;
+  }
+
+  /** Returns the debit and the credit. */
+  List<byte[]> encodeBatch() {
+    return List.of(encodeRecord(DEBIT), encodeRecord(CREDIT));
+  }
+
+  private byte[] encodeRecord(byte type) {
     return ByteBuffer.allocate(SIZE_BYTES)
         .putInt(payer)
         .putLong(number)
         .putInt(payee)
         .putLong(amountCents)
+        .put(type)
         .array();
   }
 }

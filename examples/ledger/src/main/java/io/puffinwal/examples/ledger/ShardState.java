@@ -50,22 +50,30 @@ final class ShardState implements LogState {
       throw new IllegalArgumentException(
           "The number is used or out of order: %s nextNumber=%d".formatted(payment, nextNumber));
     }
-    append = log.appendRecord(payment.encodeRecord());
+    append = log.appendBatch(payment.encodeBatch());
     appendByPayer.put(payment.payer(), append);
-    return append.thenApply(
-        sequence -> requireNonNull(lastReceiptByPayer.get(payment.payer())).outcome());
+    return append.thenApply(sequence -> getLastOutcome(payment.payer()));
   }
 
   @Override
   public void applyRecord(long sequence, byte[] payload) {
     Payment payment = Payment.decodeRecord(payload);
-    boolean isCovered = payment.amountCents() <= getBalanceCents(payment.payer());
-    long movedCents = isCovered ? payment.amountCents() : 0;
-    balanceByAccount.put(payment.payer(), getBalanceCents(payment.payer()) - movedCents);
-    balanceByAccount.put(payment.payee(), getBalanceCents(payment.payee()) + movedCents);
-    lastReceiptByPayer.put(
-        payment.payer(), new Receipt(payment, isCovered ? Outcome.APPLIED : Outcome.DECLINED));
-    appendByPayer.remove(payment.payer());
+    boolean isDebit = Payment.isDebit(payload);
+    if (isDebit) {
+      boolean isCovered = payment.amountCents() <= getBalanceCents(payment.payer());
+      lastReceiptByPayer.put(
+          payment.payer(), new Receipt(payment, isCovered ? Outcome.APPLIED : Outcome.DECLINED));
+      appendByPayer.remove(payment.payer());
+    }
+    if (getLastOutcome(payment.payer()) == Outcome.APPLIED) {
+      int account = isDebit ? payment.payer() : payment.payee();
+      long changeCents = isDebit ? -payment.amountCents() : payment.amountCents();
+      balanceByAccount.put(account, getBalanceCents(account) + changeCents);
+    }
+  }
+
+  private Outcome getLastOutcome(int payer) {
+    return requireNonNull(lastReceiptByPayer.get(payer)).outcome();
   }
 
   @Override
@@ -77,7 +85,7 @@ final class ShardState implements LogState {
     }
     output.writeInt(lastReceiptByPayer.size());
     for (Receipt receipt : lastReceiptByPayer.values()) {
-      output.write(receipt.payment().encodeRecord());
+      output.write(receipt.payment().encodeBatch().get(0));
       output.writeUTF(receipt.outcome().name());
     }
   }

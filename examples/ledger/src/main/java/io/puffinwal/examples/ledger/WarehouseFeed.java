@@ -90,6 +90,9 @@ final class WarehouseFeed {
     for (LogPage page : pages) {
       long lastSequence = lastSequenceByShard.getOrDefault(page.logName(), -1L);
       for (LogRecord record : page.records()) {
+        if (!Payment.isDebit(record.payload())) {
+          continue;
+        }
         String row =
             formatRow(page.logName(), record.sequence(), Payment.decodeRecord(record.payload()));
         if (record.sequence() > lastSequence) {

@@ -52,11 +52,11 @@ class ShardStateTest {
 
   @Test
   void fencedOwnerReportsNeitherABalanceNorAnOutOfOrderNumber() throws InterruptedException {
-    client.openWriter(SHARD).join().appendRecord(PAYMENT.encodeRecord()).join();
+    client.openWriter(SHARD).join().appendBatch(PAYMENT.encodeBatch()).join();
 
     assertThatThrownBy(readPayeeBalance()::join).hasCauseInstanceOf(NotOwnerException.class);
     waitForTakeover(2);
-    client.openWriter(SHARD).join().appendRecord(new Payment(1, 1, 2, 1).encodeRecord()).join();
+    client.openWriter(SHARD).join().appendBatch(new Payment(1, 1, 2, 1).encodeBatch()).join();
     assertThatThrownBy(submitPayment(new Payment(1, 2, 2, 1))::join)
         .hasCauseInstanceOf(NotOwnerException.class);
   }
@@ -73,7 +73,7 @@ class ShardStateTest {
 
     assertThat(answers).map(CompletableFuture::join).containsOnly(Outcome.APPLIED);
     assertThatThrownBy(conflict::join).hasCauseInstanceOf(IllegalArgumentException.class);
-    assertThat(client.openReader(SHARD).getRange().join().endSequenceExclusive()).isEqualTo(1);
+    assertThat(client.openReader(SHARD).getRange().join().endSequenceExclusive()).isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -58,6 +58,6 @@ class WarehouseFeedTest {
   }
 
   private static LogRecord createRecord(long sequence) {
-    return new LogRecord(sequence, 1, new Payment(1, sequence, 2, 500).encodeRecord());
+    return new LogRecord(sequence, 1, new Payment(1, sequence, 2, 500).encodeBatch().get(0));
   }
 }
