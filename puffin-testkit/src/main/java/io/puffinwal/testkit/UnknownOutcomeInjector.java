@@ -152,7 +152,14 @@ final class UnknownOutcomeInjector {
           && node.refusedWriters.add(writer)
           && outcome == AppendOutcome.COMMITTED) {
         long firstIndex = append.records().firstIndex();
-        RecordBatch firstRecord = append.records().slice(firstIndex, firstIndex + 1);
+        // The first append may be an atomic batch, inside which no position may end.
+        int[] recordCount = new int[1];
+        append
+            .records()
+            .slice(firstIndex, firstIndex + 1)
+            .copyRecords(
+                id.getTimestampBytes(), (_, _, _, _, batchSize) -> recordCount[0] = batchSize);
+        RecordBatch firstAppend = append.records().slice(firstIndex, firstIndex + recordCount[0]);
         session.handleMessage(
             NO_RESPONSE_REQUEST_ID,
             new Append(
@@ -160,7 +167,7 @@ final class UnknownOutcomeInjector {
                 append.epoch(),
                 append.commit(),
                 append.confirmedTombstoneGeneration(),
-                firstRecord));
+                firstAppend));
       }
     }
 
