@@ -4,7 +4,7 @@ Topic: capacity. Date: 2027-01-10. Result: A delay must last, or be large, befor
 
 ## Problem
 
-A stress test with real processes found that a clean restart of one node moved up to 50,000 of 40,000 logs, some twice, and that logs moved eight times a minute on nodes that were 75% full.
+A stress test with real processes found that a clean restart of one node caused up to 50,000 moves of 40,000 logs, and that logs moved eight times a minute on nodes that were 75% full.
 The simulator showed neither.
 
 **Wrong guesses.** For the restart: that writers learned of it too late. They knew in time. For the full nodes: that the cost of space oscillated, because the retained bytes follow a move
@@ -57,7 +57,7 @@ With real processes, six nodes and three clients in network namespaces of a busy
 |---|---|---|
 | 3,000 logs; SIGTERM of two nodes in turn, each down for 4 s | 1,999 and 998 | 7 and 0; the 7 were the last of a move at the start |
 | 600 logs at 75% with 90 s of retention; a zone is killed for 30 s, and observed for 105 s after its return | 23,819 | 0 |
-| 40,002 logs; SIGTERM of two nodes in turn | 37,432 to 49,837 per restart in the stress test | 6,495 and 2, before the last change below |
+| 40,002 logs; SIGTERM of two nodes in turn | 37,432 to 49,837 per restart in the stress test | 1,038 and 0; the 1,038 were the declining tail of the first balancing, which had begun before the stop |
 
 A first run with 40,002 logs moved 6,495 during one restart, for another reason. The clients had missed the responses to their polls while they opened their logs, and had taken that for a zone outage.
 That postponed their first balancing by 20 s, into the restart. An outage now needs a voter that has failed for longer than a stall.
