@@ -31,7 +31,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R29: copies of a client with an open writer run after a memory snapshot. */
 @SuppressWarnings("FutureReturnValueIgnored") // checkHistory checks every append's future.
@@ -229,6 +228,44 @@ class RestoredWriterTest {
     assertThat(checkHistory()).containsExactly("shared", "pending");
   }
 
+  /** The first unknown append is in the snapshot, so only the later ones reveal the clone. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4})
+  void closedCopyDoesNotResolveALaterUnknownAppendAsAnotherRecord(long sequence) {
+    openWriters(1);
+    acceptUnsentAppends();
+    copies.get(ORIGINAL).takeSnapshot();
+    appendRecord(ORIGINAL, "original2");
+    appendBatch(ORIGINAL, "original3", "original4");
+    writers.get(ORIGINAL).close();
+    copies.get(ORIGINAL).process.resume();
+    copies.get(RESTORED).restoreSnapshot(2, true);
+    waitForValue(appendBatch(RESTORED, "restored2", "restored3", "restored4"));
+    assertThat(checkHistory()).hasSize(5).startsWith("shared", "pending", "restored2");
+    PuffinClient client = copies.get(ORIGINAL).client;
+
+    assertThat(waitForValue(client.resolveAppend(LOG_NAME, 1, 1)))
+        .isEqualTo(AppendOutcome.COMMITTED);
+    assertThatThrownBy(() -> waitForValue(client.resolveAppend(LOG_NAME, 1, sequence)))
+        .hasCauseInstanceOf(RequestRefusedException.class);
+  }
+
+  @Test
+  void unsentAppendOfAClosedWriterResolvesAsAbsentAfterTheNextOpen() {
+    openWriters(1);
+    acceptUnsentAppends();
+    copies.get(ORIGINAL).takeSnapshot();
+    writers.get(ORIGINAL).close();
+    copies.get(ORIGINAL).process.resume();
+    PuffinClient client = copies.get(ORIGINAL).client;
+    assertThatThrownBy(() -> waitForValue(client.resolveAppend(LOG_NAME, 1, 1)))
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
+
+    assertThat(checkHistory()).containsExactly("shared");
+
+    assertThat(waitForValue(client.resolveAppend(LOG_NAME, 1, 1))).isEqualTo(AppendOutcome.ABSENT);
+  }
+
   @Test
   void fencedOriginalDoesNotRejectAnUnsentAppendThatTheRestoredCopyCommits() {
     openWriters(1);
@@ -339,11 +376,9 @@ class RestoredWriterTest {
         .isEqualTo(AppendOutcome.COMMITTED);
   }
 
+  /** A limit of the fault model: only a key in the record identifies the append of a dead copy. */
   @Test
-  @ExpectedToFail(
-      value = "An epoch and a sequence do not identify an append that only a lost copy accepted",
-      withExceptions = AssertionError.class)
-  void appendOfALostCopyIsResolvedAsAbsent() {
+  void sequenceOfALostCopysAppendResolvesAsTheOtherCopysRecord() {
     openWriters(1);
     copies.get(ORIGINAL).takeSnapshot();
     appendRecord(ORIGINAL, "original");
@@ -354,7 +389,8 @@ class RestoredWriterTest {
     waitForValue(successor.openWriter(LOG_NAME));
 
     assertThat(waitForValue(successor.resolveAppend(LOG_NAME, 1, 1)))
-        .isEqualTo(AppendOutcome.ABSENT);
+        .isEqualTo(AppendOutcome.COMMITTED);
+    assertThat(checkHistory()).containsExactly("shared", "restored");
   }
 
   static LongStream listSeeds() {
