@@ -226,7 +226,7 @@ class ZooKeeperMetadataStoreTest {
       otherClient.create().creatingParentsIfNeeded().forPath("/puffin/cluster", format1Value);
 
       assertThatThrownBy(() -> bootstrap.registerNode(ClusterStates.createRegistration("a2")))
-          .hasMessageContaining("version 0.1 or 0.2");
+          .hasMessageContaining("holds a cluster below feature level 5");
       assertThat(otherClient.getData().forPath("/puffin/cluster")).isEqualTo(format1Value);
     }
   }
