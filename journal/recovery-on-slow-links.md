@@ -11,7 +11,9 @@ The read also expired after 3 s: the [channel's exception](large-frames-on-slow-
 **Fix.** While the channel receives a large message, the recovery restarts the attempt's timeout, as a reader does. It repeats the read after 3 s without such progress, or at a reader's limit of 60 s.
 The end of an attempt cancels its read. The comparison itself is unchanged.
 
-**Still open.** Another independent tester (a model) showed that a page that needs over 60 s still blocks the writer: 2 MiB at 30 kB/s. No fix was tried. `pageMayTakeLongerThanTheReadTimeout` is expected to fail.
+**A page of over 60 s.** Another independent tester (a model) showed that a page that needs over 60 s still blocks the writer: 2 MiB at 30 kB/s.
+The client cancelled and repeated a read that was making progress. The limit is now one hour, and `pageMayTakeLongerThanTheReadTimeout` passes.
+Requesting only lengths and checksums would also save the transfer. It was not built, because it needs a new message, and clusters at level 5 would keep the bug.
 
 **Cost.** An attempt keeps its permit while its page arrives.
 

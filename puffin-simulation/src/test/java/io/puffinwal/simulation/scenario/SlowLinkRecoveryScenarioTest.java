@@ -10,9 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R29: a recovery compares a record that needs 9 s on the writer's link. */
 class SlowLinkRecoveryScenarioTest extends DirectClientScenario {
@@ -52,11 +49,7 @@ class SlowLinkRecoveryScenarioTest extends DirectClientScenario {
   }
 
   /** The page needs 67 s. */
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "A read is repeated after Read.TIMEOUT",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(3)
   void pageMayTakeLongerThanTheReadTimeout() {
     checkRecovery(1, Duration.ofSeconds(10), 8);
   }

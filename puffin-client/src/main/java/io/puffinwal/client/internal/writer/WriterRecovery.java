@@ -27,6 +27,7 @@ import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -47,6 +48,12 @@ final class WriterRecovery {
 
   private static final long MAX_READ_IDLE_TICKS =
       NodePool.PEER_REQUEST_TIMEOUT.dividedBy(NodeChannel.TICK);
+
+  /**
+   * A repeated read would be no faster, so only {@link #MAX_READ_IDLE_TICKS} ends one earlier. The
+   * node's {@link Read#TIMEOUT} does not cover the transfer.
+   */
+  private static final Duration MAX_PAGE_DURATION = Duration.ofHours(1);
 
   private final WriterContext context;
   private final ClusterView cluster;
@@ -301,7 +308,7 @@ final class WriterRecovery {
         };
     request.openChild(
         cluster.getLoop().schedulePeriodically(NodeChannel.TICK, checkProgress)::cancel);
-    channel.request(read, Read.TIMEOUT, request, onResponse);
+    channel.request(read, MAX_PAGE_DURATION, request, onResponse);
   }
 
   /** R28: a discarded record keeps its timestamp in the next segment, so it raises no bound. */
