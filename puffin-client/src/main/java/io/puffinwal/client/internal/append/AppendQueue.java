@@ -389,7 +389,12 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** R29: returns the fingerprint of the first pending append. The appender must be closed. */
   public synchronized AppendFingerprint createFingerprint() {
-    return requireNonNull(backlog.getFirst()).createFingerprint(getName().toString());
+    return createFingerprint(getName().toString(), requireNonNull(backlog.getFirst()));
+  }
+
+  private static AppendFingerprint createFingerprint(String logName, PendingAppend append) {
+    return new AppendFingerprint(
+        logName, append.recordCount, append.bodyBytes, append.crc, append.timestampMillis);
   }
 
   /**
@@ -400,7 +405,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     String logName = getName().toString();
     NavigableMap<Long, Predicate<List<LogRecord>>> matcherBySequence = new TreeMap<>();
     for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {
-      matcherBySequence.put(append.sequence, append.createFingerprint(logName)::matches);
+      matcherBySequence.put(append.sequence, createFingerprint(logName, append)::matches);
     }
     return matcherBySequence;
   }

@@ -51,8 +51,4 @@ final class PendingAppend {
     this.callback = callback;
     this.acceptedNanos = acceptedNanos;
   }
-
-  AppendFingerprint createFingerprint(String logName) {
-    return new AppendFingerprint(logName, recordCount, bodyBytes, crc, timestampMillis);
-  }
 }
