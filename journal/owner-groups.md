@@ -63,6 +63,15 @@ Using the end sequence as the fencing token would save that read. It was rejecte
 - With 1,000 members and 200,000 logs a join moved 293 logs instead of 200: each donor fell one slot below the others, who then refilled it. Members within one slot of the mean now exchange nothing.
 - A plan visits every unit on the coordinator's loop, and delays the steps of moves meanwhile. With sorted maps and streams it took 45 ms of CPU time for 100 members and 40,000 logs, and 63 ms for 1,000 and 1,000,000. Hash maps and loops take 9 and 26-31 ms. The first plan of a cold JVM takes 0.35-0.4 s.
 
+## Requests with several appends
+
+A review found that a request passed on the failure of its last step as its own. After a committed debit, a refused credit or another log's `NotOwnerException` told the caller to send the request again,
+which debited twice. An ordinary close caused it, because the drain refused appends as soon as the accepted requests had started. The simulation missed it because each of its requests appends once.
+
+Each handler now gets its own view of the log, which remembers its first append that may commit, and one method translates the failure. Comparing the log's end before and after the request
+needs no view, but would blame a request for the appends of concurrent ones. A request whose first append was rejected keeps that exact answer, since no later append can commit.
+The drain now waits for the requests. It needs its own timeout, because a handler's stage may never complete.
+
 ## Measurements
 
 `GroupScaleTest` with `-DmemberCount=1000 -DlogCount=1000000` runs the real client and three simulated nodes, with workers that open no logs. Traffic is the median member's, in both directions.

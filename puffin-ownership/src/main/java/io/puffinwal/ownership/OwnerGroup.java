@@ -97,7 +97,10 @@ public final class OwnerGroup<S extends LogState> implements AutoCloseable {
    *       <li>{@link BackpressureException}: the log has 4,096 pending requests, or did not accept
    *           an append. Send the request again later.
    *     </ul>
-   *     Like an append, it stays pending while no majority of zones is reachable.
+   *     Once an append of the request has committed or may commit, an {@link
+   *     OutcomeUnknownException} for its first append replaces {@code NotOwnerException}, {@code
+   *     AppendRejectedException} and {@code BackpressureException}, even if the handler throws
+   *     them. Like an append, the request stays pending while no majority of zones is reachable.
    */
   public <T extends @Nullable Object> CompletableFuture<T> submitRequest(
       String logName, RequestHandler<S, T> handler) {

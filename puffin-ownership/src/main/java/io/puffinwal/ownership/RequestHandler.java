@@ -15,6 +15,9 @@ public interface RequestHandler<S extends LogState, T extends @Nullable Object> 
    * Reads {@code state}, appends to {@code log}, or both. It must not block. The state has every
    * committed record, but not those of requests whose appends are still pending. An exception fails
    * only this request.
+   *
+   * <p>Append only through {@code log}, which tracks whether this request may have taken effect.
+   * Separate appends are not atomic; use {@link OwnedLog#appendBatch} for that.
    */
   CompletionStage<T> handleRequest(S state, OwnedLog log);
 }

@@ -12,6 +12,7 @@ import io.puffinwal.client.UnavailableException;
 import io.puffinwal.ownership.internal.io.SerialExecutor;
 import io.puffinwal.ownership.internal.io.SerialExecutor.CallbackFuture;
 import io.puffinwal.ownership.internal.io.TaskScope;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +29,17 @@ import org.jspecify.annotations.Nullable;
  * <p>Responses are linearizable. The state holds only committed records, and a response is given
  * only after proof that no later open had returned when its request started: either a record that
  * was appended after that start has committed, or a quorum has verified the ownership.
+ *
+ * <p>A request fails with an exception that permits an unconditional retry only if none of its
+ * appends is in the log or can still commit.
  */
 @SuppressWarnings("CollectionUndefinedEquality") // Futures are keys by identity.
 final class ServedLog<S extends LogState> implements OwnedLog {
   /** Limits the pending requests, and separately the pending appends and verifications. */
   static final int MAX_PENDING_COUNT = 4096;
+
+  /** How long accepted requests may still append after {@link #drain}. */
+  private static final long REQUEST_DRAIN_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final LogWriter writer;
   private final LogReplica<S> replica;
@@ -47,6 +54,7 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   private boolean isStateIntact = true;
 
   private @Nullable Runnable onDrained;
+  private boolean hasDrainTimedOut;
 
   /** The end of the appends that have committed in this ownership. */
   private long committedEndSequence;
@@ -85,20 +93,17 @@ final class ServedLog<S extends LogState> implements OwnedLog {
 
   @Override
   public CompletableFuture<Long> appendRecord(byte[] payload) {
-    byte[] copy = payload.clone();
-    return startAppend(
-        List.of(copy), callback -> writer.appendRecord(copy, 0, copy.length, callback));
+    return new Caller().appendRecord(payload);
   }
 
   @Override
   public CompletableFuture<Long> appendBatch(List<byte[]> payloads) {
-    List<byte[]> copies = payloads.stream().map(byte[]::clone).toList();
-    return startAppend(copies, callback -> writer.appendBatch(copies, callback));
+    return new Caller().appendBatch(payloads);
   }
 
   /** {@code append} passes {@code payloads} to the writer, and returns the first sequence. */
   private CompletableFuture<Long> startAppend(
-      List<byte[]> payloads, ToLongFunction<AppendCallback> append) {
+      Caller caller, List<byte[]> payloads, ToLongFunction<AppendCallback> append) {
     CompletableFuture<Long> result = new CallbackFuture<>();
     synchronized (this) {
       try {
@@ -106,11 +111,22 @@ final class ServedLog<S extends LogState> implements OwnedLog {
           throw new AppendRejectedException(
               new ClosedException("The ownership has ended: log=" + getName()));
         }
+        if (caller.isRefused) {
+          throw new AppendRejectedException(
+              new ClosedException("The request has already failed: log=" + getName()));
+        }
         checkPendingCount(writerCalls);
         long sequence =
             append.applyAsLong(
                 (appended, failure) ->
-                    serial.execute(() -> finishAppend(appended, payloads, failure, result)));
+                    serial.execute(
+                        () -> {
+                          if (failure instanceof AppendRejectedException) {
+                            caller.recordRejection(appended);
+                          }
+                          finishAppend(appended, payloads, failure, result);
+                        }));
+        caller.firstSequence = Math.min(caller.firstSequence, sequence);
         acceptedEndSequence = sequence + payloads.size();
         writerCalls.put(result, () -> createUnknownOutcome(sequence));
       } catch (AppendRejectedException e) {
@@ -160,8 +176,9 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   }
 
   /**
-   * Refuses new requests, starts the accepted ones, and then refuses new appends. Runs {@code
-   * callback} on the serial executor once no append or verification is pending.
+   * Refuses new requests, and refuses new appends once the accepted requests have finished or timed
+   * out. Then runs {@code callback} on the serial executor once no append or verification is
+   * pending.
    */
   void drain(Runnable callback) {
     synchronized (this) {
@@ -169,11 +186,16 @@ final class ServedLog<S extends LogState> implements OwnedLog {
     }
     scope.execute(
         () -> {
-          synchronized (this) {
-            acceptsWriterCalls = false;
-          }
           onDrained = callback;
           checkDrained();
+          if (onDrained != null) {
+            scope.schedule(
+                REQUEST_DRAIN_TIMEOUT_NANOS,
+                () -> {
+                  hasDrainTimedOut = true;
+                  checkDrained();
+                });
+          }
         });
   }
 
@@ -190,8 +212,9 @@ final class ServedLog<S extends LogState> implements OwnedLog {
 
   private <T extends @Nullable Object> void runRequest(
       RequestHandler<S, T> handler, CompletableFuture<T> response) {
+    Caller caller = new Caller();
     if (scope.isClosed() || !isStateServing) {
-      finishRequest(response, null, new NotOwnerException(getName()));
+      finishRequest(caller, response, null, new NotOwnerException(getName()));
       return;
     }
     long startSequence;
@@ -200,17 +223,17 @@ final class ServedLog<S extends LogState> implements OwnedLog {
     }
     CompletionStage<T> result;
     try {
-      result = handler.handleRequest(replica.getState(), this).thenApply(value -> value);
+      result = handler.handleRequest(replica.getState(), caller).thenApply(value -> value);
     } catch (RuntimeException | AssertionError e) {
       result = CompletableFuture.failedFuture(e);
     } catch (Error e) {
-      finishRequest(response, null, e);
+      finishRequest(caller, response, null, e);
       throw e;
     }
     result.whenComplete(
         (value, failure) -> {
           Throwable cause = failure == null ? null : TaskScope.unwrapFailure(failure);
-          Runnable respond = () -> respondAfterProof(startSequence, response, value, cause);
+          Runnable respond = () -> respondAfterProof(caller, startSequence, response, value, cause);
           if (serial.isCurrent()) {
             respond.run();
           } else {
@@ -221,6 +244,7 @@ final class ServedLog<S extends LogState> implements OwnedLog {
 
   /** An exception of the handler is a response too, and may rest on an outdated state. */
   private <T extends @Nullable Object> void respondAfterProof(
+      Caller caller,
       long startSequence,
       CompletableFuture<T> response,
       @Nullable T value,
@@ -228,29 +252,37 @@ final class ServedLog<S extends LogState> implements OwnedLog {
     if (failure instanceof AppendRejectedException
         || failure instanceof OutcomeUnknownException
         || failure instanceof BackpressureException) {
-      finishRequest(response, null, failure);
+      finishRequest(caller, response, null, failure);
     } else if (!isStateIntact) {
-      finishRequest(response, null, createAbandonedFailure());
+      finishRequest(caller, response, null, createAbandonedFailure());
     } else if (committedEndSequence > startSequence) {
-      finishRequest(response, value, failure);
+      finishRequest(caller, response, value, failure);
     } else {
       var unused =
           startVerification()
               .whenComplete(
                   (verified, cause) ->
-                      finishRequest(response, value, cause == null ? failure : cause));
+                      finishRequest(caller, response, value, cause == null ? failure : cause));
     }
   }
 
   private <T extends @Nullable Object> void finishRequest(
-      CompletableFuture<T> response, @Nullable T value, @Nullable Throwable failure) {
+      Caller caller,
+      CompletableFuture<T> response,
+      @Nullable T value,
+      @Nullable Throwable failure) {
+    boolean isLastRequest;
     synchronized (this) {
       requests.remove(response);
+      isLastRequest = !acceptsRequests && requests.isEmpty();
     }
     if (failure == null) {
       response.complete(value);
     } else {
-      response.completeExceptionally(failure);
+      response.completeExceptionally(caller.translateFailure(failure));
+    }
+    if (isLastRequest) {
+      scope.execute(this::checkDrained);
     }
   }
 
@@ -312,7 +344,11 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   private void checkDrained() {
     Runnable callback = onDrained;
     synchronized (this) {
-      if (callback == null || !writerCalls.isEmpty()) {
+      if (callback == null || !(requests.isEmpty() || hasDrainTimedOut)) {
+        return;
+      }
+      acceptsWriterCalls = false;
+      if (!writerCalls.isEmpty()) {
         return;
       }
     }
@@ -334,5 +370,80 @@ final class ServedLog<S extends LogState> implements OwnedLog {
     return new UnavailableException(
         "A callback of the log has blocked or thrown, and the request may have taken effect: log="
             + getName());
+  }
+
+  /** The log as one request or one background append uses it. Tracks that caller's appends. */
+  private final class Caller implements OwnedLog {
+    private static final long NO_SEQUENCE = Long.MAX_VALUE;
+
+    // Guarded by ServedLog.this.
+    /** The caller's first append that has committed or may commit. */
+    long firstSequence = NO_SEQUENCE;
+
+    /** True once the response has stated that the request had no effect. */
+    boolean isRefused;
+
+    @Override
+    public String getName() {
+      return ServedLog.this.getName();
+    }
+
+    @Override
+    public long getEpoch() {
+      return ServedLog.this.getEpoch();
+    }
+
+    @Override
+    public CompletableFuture<Long> appendRecord(byte[] payload) {
+      byte[] copy = payload.clone();
+      return startAppend(
+          this, List.of(copy), callback -> writer.appendRecord(copy, 0, copy.length, callback));
+    }
+
+    @Override
+    public CompletableFuture<Long> appendBatch(List<byte[]> payloads) {
+      List<byte[]> copies = payloads.stream().map(byte[]::clone).toList();
+      return startAppend(this, copies, callback -> writer.appendBatch(copies, callback));
+    }
+
+    @Override
+    public CompletableFuture<Void> verifyOwnership() {
+      return ServedLog.this.verifyOwnership();
+    }
+
+    /** A log has no gaps, so no append after the rejected {@code sequence} commits either. */
+    void recordRejection(long sequence) {
+      synchronized (ServedLog.this) {
+        if (sequence == firstSequence) {
+          firstSequence = NO_SEQUENCE;
+        }
+      }
+    }
+
+    /**
+     * Returns the failure of the whole request. {@code failure} may describe only a later append,
+     * or a request to another log.
+     */
+    Throwable translateFailure(Throwable failure) {
+      boolean isRefusal =
+          failure instanceof NotOwnerException
+              || failure instanceof AppendRejectedException
+              || failure instanceof BackpressureException;
+      long sequence;
+      synchronized (ServedLog.this) {
+        sequence = firstSequence;
+        isRefused = isRefusal && sequence == NO_SEQUENCE;
+      }
+      boolean isOtherAppendUnknown =
+          failure instanceof OutcomeUnknownException unknown
+              && !(unknown.getLogName().equals(getName()) && unknown.getSequence() == sequence);
+      if (sequence == NO_SEQUENCE || !(isRefusal || isOtherAppendUnknown)) {
+        return failure;
+      }
+      // As the cause, failure would add its own retry advice to the message.
+      Throwable unknownOutcome = createUnknownOutcome(sequence);
+      unknownOutcome.addSuppressed(failure);
+      return unknownOutcome;
+    }
   }
 }
