@@ -74,3 +74,35 @@ The other changes follow renamed methods, moved pages and the new feature level.
 
 Eight known issues were limits of the fault model or stated bounds. Their expected failures passed for any assertion error, even one in the set-up. Each test now asserts the documented result and, where there is one, the recovery.
 The expected failure for read-ahead was deleted, because its neighbor already asserted the real bound.
+
+## A second review: batches, renewals and later changes
+
+Another reviewer (a model), who had written none of these changes, read them and ran nothing. For single records, no rule of the simulator or of the history checker accepts a run that it rejected before.
+
+| Test or rule | Verdict |
+|---|---|
+| `SimulatedClient`, `RecordStream` | As strict. Only a page's last batch may exceed the range, and it must start inside the range. The oracle compares the batch fields that this rule uses with the writer's input |
+| `ConsumerHistory` | Stricter: no page starts inside a batch. The bound on held bytes grows only by the 4 bytes that a record of a batch stores |
+| `SimulatedWriter` | As strict. It accepts a refused truncation only where the oracle has a batch, and then permits no truncation at all. A batch's outcome is checked for each record |
+| `RecordedRead`, `RecordedConsumer` | As strict. Both trust the record's `endsBatch`, but `BatchChecker` compares the ends of reads and the cursors with the writers' intents |
+| `RecordedWriter` | As strict. An `IllegalArgumentException` from a truncation's future was only counted, and is now a violation unless the point is inside a batch |
+| `ConnectionRenewalTest` | The same expected events, observed through the one remaining callback |
+| `SlowLinkRecoveryScenarioTest`, `RacingOpenScenarioTest` | Stricter: an expected failure now passes with the same body, on more seeds |
+| `HandoverTest` | Three expected failures now pass. Two wait 3 s instead of 2 minutes for a call that must not start, after the last standby has caught up. On a loaded machine they can miss a late call. `LateReleaseQueueTest` tested a removed mechanism |
+| `GroupWorkload`, `CheckedState`, `ShardStateTest`, `WarehouseFeedTest` | As strict. A payment is now two records, and no request or snapshot may run between them |
+| `PlannerTest` | Stricter: a join may move logs only to the new member |
+| `GivenUpDiskTest`, `StarvedNodeScenarioTest`, `LaggingNodeTest`, `ZooKeeperMetadataStoreTest` | Only moved helper methods, new cases and the new text of an error |
+
+Three expected failures became assertions of today's behavior. None of these changes is a fix.
+
+| Test | Verdict |
+|---|---|
+| `writersThatNeverTruncateWaitAfterASecondLoss` | A real capacity limit: without truncations, each loss adds segments, and the heap is finite. It asserts that the first loss is survived and that no writer terminates. Its neighbor asserts the recovery |
+| `opensThatTimeOutFarAboveTheReplicaLimitSucceedAfterTruncations` | It checks more than the expected failure did: the exception's type, and success within four retries. But it is only partly a capacity limit. The retries wait for the tombstones of truncated segments, which KI-40 lists as a bug for appends only. A fix of that bug may have to change this test's first assertion |
+| `sequenceOfALostCopysAppendResolvesAsTheOtherCopysRecord` | A limit of the fault model: the call's arguments are the same for both copies' appends, so no answer is right for both |
+
+The new checks of batches have three gaps:
+
+- `SimulatedWriter` and `RecordedWriter` accept `RequestRefusedException` for a batch at any feature level, and the history checker requires no accepted batch. A run in which every batch is refused would pass. Only the tests of batches would fail.
+- The history checker keeps the intent of a refused truncation. It would miss a refusal that has truncated to the batch's start. The simulator detects that.
+- No test combines a false statement to `trust-disks` with batches or with an owner group.
