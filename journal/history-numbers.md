@@ -86,17 +86,32 @@ An independent tester (a model) found these cases. `ReadersAfterLossTest` has a 
 | After a rollback without a statement, a consumer skips replacements from the second open on | Only the last epoch limited a position | The epoch ranges limit it too, until they are archived |
 | An instance that has delivered a lost record continues if the log was deleted meanwhile | Deletion entries were not compared | They are compared |
 | One page with another cluster's history number makes the consumer repeat the log at every start | No later number exceeds it | Such a page counts as constructed |
-| A statement at level 5 | See below. On real processes a consumer skipped 8 of 31 replacements, and none with 0.3.1 | KI-205 |
+| A statement at level 5 | No number rises. On real processes a consumer skipped 8 of 31 replacements, and none with 0.3.1 | It resets all consumers, see below |
 | A listed record that no node stores, and a deletion after a lost open | The design has no way to pass such a record, or to lower a cursor | KI-206 and KI-207 |
 
 The progress check had exempted every log that could not be opened or read, even after true statements. It now does so only after a rollback.
 In 304 runs with the stricter check, 72 of the 234 that had a rollback still exempted a log. Mostly the next writer could not read the record that its chain needs.
+
+## Feature level 5
+
+The first version left level 5 unprotected, which was a regression: 0.3.1 had reset the affected consumers. Now a statement, or a rebuild that gives up a disk, replaces all consumer ids in the same change of the state.
+A cursor of a lost record then belongs to a dropped id, however late it is committed and whenever the level is raised. Nodes and clients of 0.3.1 already handle such a change, because a resolved conflict makes it too.
+
+| Option | Assessment |
+|---|---|
+| Restore the tags and the opener's reset | It keeps cursors after a true statement, but restores the deleted mechanisms and their known skips for a temporary level |
+| Raise the number together with the level | Consumers skip until then, and opens before it leave no boundary |
+| Refuse statements at level 5 | Blocked partitions would stay unavailable |
+| **Reset all consumers** (chosen) | Two conditions. A true statement repeats all stored records too |
+
+An opener of 0.3.1 still reports a cursor beyond its end, and the unknown message failed its open. Nodes answer it again, but change nothing: they confirm an id that is dropped, and otherwise fail the request, so that no replacement is appended.
+The oracle now accepts replaced ids after a statement or rebuild, but only in a state of level 5.
 
 ## Cost and limits
 
 - A cursor takes 32 bytes of heap instead of 16. The cursors' budget was doubled, to half of the replicas' heap, so that an upgraded node admits as many.
 - Each statement costs a query per tail, and a recovery and a segment per active writer. An open with a fencing token that spans the statement fails like a timeout.
 - An entry grows by at most one boundary per statement.
-- At level 5, upgraded code has no protection, and a cursor of level 5 has no epoch until its next commit.
+- At level 5, upgraded tails and standbys only compare openers. A statement that a node of 0.3.1 executes resets nothing, and neither does one before the registry is migrated. A cursor of level 5 has no epoch until its next commit.
 - After a lost open, the consumer repeats the surviving epoch. A lost cursor is superseded only by a greater sequence or number, so that can recur until the consumer commits a record of the next open.
 - Two histories that both continue, after a fork or from a restored copy of a given-up disk, are not ordered by numbers. A resolved conflict still resets all cursors.

@@ -100,9 +100,12 @@ public record ClusterState(
    * state, whose version exceeds all earlier ones, never reuses a number.
    */
   public ClusterState startHistory() {
-    return featureLevel < Release.RELEASE_040_FEATURE_LEVEL
-        ? this
-        : withHistoryNumber(Math.max(version, historyNumber) + 1);
+    return hasHistoryNumbers() ? withHistoryNumber(Math.max(version, historyNumber) + 1) : this;
+  }
+
+  /** R26: if false, a change that may lose records must reset the consumers' cursors instead. */
+  public boolean hasHistoryNumbers() {
+    return featureLevel >= Release.RELEASE_040_FEATURE_LEVEL;
   }
 
   /** Adds or replaces {@code node}. */

@@ -50,7 +50,7 @@ public enum MessageType {
   CHANGED_LOGS(86, Right.NONE),
   START_RESTORE(145, Right.ADMIN),
   ASSIGN_CONSUMER(87, Right.ADMIN),
-  // Code 88 is reserved: release 0.3.1 used it to reset consumers.
+  RESET_CONSUMERS(88, Right.WRITE),
 
   IDENTIFY_CLIENT(61, Right.CONNECT),
   IDENTIFY_PEER(60, Right.PEER),

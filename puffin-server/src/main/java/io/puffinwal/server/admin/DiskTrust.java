@@ -36,7 +36,7 @@ final class DiskTrust {
       protectDisks(nodes, state.getMembership(partition), partitions.get(partition));
     }
     ClusterState trusted = state.withPartitions(partitions).withNodes(nodes).startHistory();
-    return countConflicts(trusted) < countConflicts(state)
+    return !state.hasHistoryNumbers() || countConflicts(trusted) < countConflicts(state)
         ? trusted.withConsumers(state.consumers().resetCursors(state.version()))
         : trusted;
   }

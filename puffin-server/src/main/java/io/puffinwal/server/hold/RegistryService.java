@@ -11,13 +11,18 @@ import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.ResetConsumers;
+import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StartRestore;
 import io.puffinwal.protocol.message.StateNotice;
+import io.puffinwal.protocol.message.StoreCursorsResponse;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.ReplicaLimit;
+import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
@@ -30,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * R26: executes {@link ChangeConsumer}, {@link AssignConsumer} and {@link StartRestore} requests on
- * the cluster state. Not thread-safe.
+ * the cluster state, and answers {@link ResetConsumers}. Not thread-safe.
  */
 public final class RegistryService {
   /** With the largest memberships, the state must still fit in one value of the metadata store. */
@@ -44,6 +49,7 @@ public final class RegistryService {
 
   private final ClusterStateStore cluster;
   private final RandomGenerator random;
+  private final ReplicaTable table;
   private final ReplicaLimit limit;
   private final Supplier<AccessPolicy> accessPolicy;
   private int pendingCount;
@@ -51,7 +57,8 @@ public final class RegistryService {
   public RegistryService(NodeContext context, Supplier<AccessPolicy> accessPolicy) {
     cluster = context.cluster();
     random = context.loop().getRandom();
-    limit = context.table().getLimit();
+    table = context.table();
+    limit = table.getLimit();
     this.accessPolicy = accessPolicy;
   }
 
@@ -59,6 +66,7 @@ public final class RegistryService {
     dispatcher.register(MessageType.CHANGE_CONSUMER, ChangeConsumer.class, this::handleChange);
     dispatcher.register(MessageType.ASSIGN_CONSUMER, AssignConsumer.class, this::handleAssignment);
     dispatcher.register(MessageType.START_RESTORE, StartRestore.class, this::handleRestore);
+    dispatcher.register(MessageType.RESET_CONSUMERS, ResetConsumers.class, this::handleReset);
   }
 
   private void handleChange(Session session, long requestId, ChangeConsumer request) {
@@ -81,6 +89,28 @@ public final class RegistryService {
     var restore = new RestoreChange(request, random);
     submitChange(
         session, requestId, restore::applyTo, () -> restore.createResponse(cluster.getState()));
+  }
+
+  private void handleReset(Session session, long requestId, ResetConsumers request) {
+    ClusterState state = cluster.getState();
+    Partition partition = table.getPartition(request.id().partition());
+    for (ConsumerRegistration consumer : state.consumers().listByLog(request.id().name())) {
+      if (consumer.ids().stream().anyMatch(request.consumerIds()::contains)) {
+        session.respond(
+            requestId,
+            Failure.ofUnavailable(
+                "the cursor of consumer=%s exceeds the end of log=%s; register the consumer under a new name and drop the old one"
+                    .formatted(consumer.name().name(), request.id().name())));
+        return;
+      }
+    }
+    session.respond(
+        requestId,
+        new StoreCursorsResponse(
+            partition.isServing() ? Result.OK : Result.NOT_VOTER,
+            partition.getMemberId(),
+            partition.getGeneration(),
+            state.version()));
   }
 
   private void submitChange(

@@ -367,14 +367,15 @@ final class RebuildPlanner {
                   isGivenUp ? version : mergeMinDiskIncarnations(nodeId, version));
         });
     ClusterState renumbered = latest.withVersion(version);
+    boolean givesUpDisk = !(isProven || nodes.keySet().stream().allMatch(this::isReached));
+    boolean resetsCursors = hasRivalHistories || (givesUpDisk && !latest.hasHistoryNumbers());
     // R26: a fork that looks lossless may still hide the rollback of all disks of a partition.
-    boolean mayLoseRecords =
-        isForked() || !(isProven || nodes.keySet().stream().allMatch(this::isReached));
+    boolean mayLoseRecords = isForked() || givesUpDisk;
     return (mayLoseRecords ? renumbered.startHistory() : renumbered)
         .withTombstoneGeneration(version)
         .withNodes(nodes)
         .withConsumers(
-            hasRivalHistories ? latest.consumers().resetCursors(version) : latest.consumers())
+            resetsCursors ? latest.consumers().resetCursors(version) : latest.consumers())
         .withPartitions(
             latest.partitions().stream()
                 .map(membership -> createMembership(membership, version / VERSIONS_PER_GENERATION))

@@ -11,21 +11,28 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Release;
+import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.ResetConsumers;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.StoreCursorsResponse;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -189,11 +196,62 @@ class ReadersAfterLossTest extends LossFixture {
     assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Release.MIN_FEATURE_LEVEL, Release.RELEASE_040_FEATURE_LEVEL})
+  void consumerSkipsNoReplacementAfterAStatementAtLevel5(int laterFeatureLevel) {
+    String name = loseCommittedRecordAtLevel5();
+    cluster.changeState(state -> state.withFeatureLevel(laterFeatureLevel));
+
+    appendInPartition(0, name, "replacement");
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, true", "6, false"})
+  void rebuildThatGivesUpADiskResetsCursorsOnlyAtLevel5(int featureLevel, boolean isReset) {
+    startCluster(1, 1);
+    cluster.changeState(state -> state.withFeatureLevel(featureLevel));
+    String name = findLog(0);
+    commitAllPages(name);
+    cluster.runFor(SETTLING_DURATION);
+    long oldId = cluster.getState().consumers().listByName("warehouse").getFirst().getId();
+    killNodes(nodeIds);
+    cluster.machines.replaceMetadata(Map.of());
+    startNodes(List.of("b0", "c0"));
+
+    rebuildMetadata(true);
+
+    assertThat(cluster.getState().consumers().listByName("warehouse")).hasSize(1);
+    assertThat(cluster.getState().consumers().droppedIds().contains(oldId)).isEqualTo(isReset);
+  }
+
+  /** An opener of release 0.3.1 sends this request, and returns its writer after a quorum's OK. */
   @Test
-  @ExpectedToFail(
-      value = "A statement at feature level 5 raises no history number",
-      withExceptions = AssertionError.class)
-  void consumerSkipsNoReplacementAfterAStatementAtLevel5() {
+  void resetRequestSucceedsOnlyForAReplacedConsumerId() {
+    String name = loseCommittedRecordAtLevel5();
+    long newId = cluster.getState().consumers().listByName("warehouse").getFirst().getId();
+    var logId = cluster.getState().getMetadataLogId(LogName.of(name));
+    var client = new RawClient(cluster.getNode(getVoterId(0)), "", Release.MIN_FEATURE_LEVEL);
+
+    client.sendRequest(2, new ResetConsumers(logId, List.of(consumerId)));
+    cluster.runFor(SETTLING_DURATION);
+    assertThat(client.getLastResponse())
+        .isInstanceOfSatisfying(
+            StoreCursorsResponse.class,
+            response -> assertThat(response.result()).isEqualTo(Result.OK));
+
+    client.sendRequest(3, new ResetConsumers(logId, List.of(newId)));
+    cluster.runFor(SETTLING_DURATION);
+    assertThat(client.getLastResponse())
+        .isInstanceOfSatisfying(
+            Failure.class,
+            failure -> assertThat(failure.description()).contains("consumer=warehouse"));
+    assertThat(cluster.getState().consumers().findById(newId)).isNotNull();
+  }
+
+  /** Returns a log whose consumer has committed record 1, which partition 1 has lost. */
+  private String loseCommittedRecordAtLevel5() {
     startCluster(1, 2);
     cluster.changeState(state -> state.withFeatureLevel(Release.MIN_FEATURE_LEVEL));
     String name = findLog(0);
@@ -205,10 +263,7 @@ class ReadersAfterLossTest extends LossFixture {
           waitForResult(writer.appendRecord("lost".getBytes(UTF_8)));
           commitAllPages(name);
         });
-
-    appendInPartition(0, name, "replacement");
-
-    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
+    return name;
   }
 
   /** No statement is needed, so the history number stays 0. */
