@@ -209,17 +209,22 @@ class ResourceLimitsIT {
   private void createLogsUntilRefused() throws IOException {
     Socket socket = connectClient(TrafficClass.CONTROL);
     int logCount = 0;
-    Message response;
-    do {
-      for (int count = 0; count < 1000; count++) {
-        sendMessage(socket, 0, createSeal(logCount++, 1));
+    List<Message> responses = new ArrayList<>();
+    while (responses.stream().noneMatch(Failure.class::isInstance)) {
+      for (int count = 1; count <= 1000; count++) {
+        sendMessage(socket, 2L * count, createSeal(logCount++, 1));
       }
-      response = executeRequest(socket, createSeal(logCount++, 1));
-    } while (!(response instanceof Failure));
+      responses.addAll(readResponses(socket, 1000).values());
+    }
 
-    assertThat(((Failure) response).description()).contains("Too many logs");
-    // The documented limit for 512 MiB. Only every 1,001st seal has a response.
-    assertThat(logCount).isBetween(52_000, 52_428 + 1001);
+    assertThat(responses)
+        .filteredOn(Failure.class::isInstance)
+        .allMatch(failure -> ((Failure) failure).description().contains("Too many logs"));
+    // The documented limit for 512 MiB. A node that is briefly marked as down grants no seal.
+    assertThat(responses)
+        .filteredOn(
+            response -> response instanceof StatusResponse status && status.result() == Result.OK)
+        .hasSizeBetween(52_000, 52_428);
     for (int count = 0; count < 20; count++) {
       assertThat(executeRequest(socket, createSeal(logCount, 1))).isInstanceOf(Failure.class);
     }
@@ -248,16 +253,22 @@ class ResourceLimitsIT {
   }
 
   private static Message executeRequest(Socket socket, Message request) throws IOException {
-    long requestId = 2;
-    sendMessage(socket, requestId, request);
+    sendMessage(socket, 2, request);
+    return readResponses(socket, 1).get(2L);
+  }
+
+  /** Waits for the responses to the first {@code requestCount} even request ids, from 2. */
+  private static Map<Long, Message> readResponses(Socket socket, int requestCount)
+      throws IOException {
     var input = new DataInputStream(socket.getInputStream());
     Map<Long, Message> responses = new HashMap<>();
-    while (!responses.containsKey(requestId)) {
+    while (responses.size() < requestCount) {
       int bodyBytes = input.readInt();
       ByteBuf frame = Unpooled.buffer().writeInt(bodyBytes).writeInt(input.readInt());
       Frames.readFrame(frame.writeBytes(input.readNBytes(bodyBytes)), responses::put);
+      responses.keySet().removeIf(id -> id < 2 || id % 2 != 0);
     }
-    return responses.get(requestId);
+    return responses;
   }
 
   private static void sendMessage(Socket socket, long requestId, Message message)
