@@ -5,7 +5,7 @@ import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.util.random.RandomGenerator;
 
 /** Runs a group on the loop of a simulated process. */
-record ProcessLoop(SimulatedProcess process) implements GroupLoop {
+public record ProcessLoop(SimulatedProcess process) implements GroupLoop {
   @Override
   public void execute(Runnable task) {
     process.execute(task);
