@@ -33,3 +33,8 @@ R9 is unchanged: status requests change no state, and every attempt has a greate
 round trips longer. The restarts at a computed epoch, after a restore or a change of history, no longer count as lost races and have no delay.
 
 The real-process tests were not repeated under starvation.
+
+## A regression
+
+The period at first began with the open. An open that had waited for a quorum then failed as fenced at its first refusal, although the other open had long ended.
+`LostGenerationScenarioTest` showed that in every seed. The period now begins at the first preemption.

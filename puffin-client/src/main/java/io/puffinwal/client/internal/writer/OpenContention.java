@@ -24,24 +24,22 @@ final class OpenContention {
   private static final int MAX_UNCHANGED_POLL_COUNT = 6;
 
   /**
-   * After this fraction of the operation timeout, an opener fails as fenced if a concurrent open
-   * wins. Races are not fair, so it could otherwise lose until its timeout.
+   * After it has contended for this fraction of the operation timeout, an opener fails as fenced if
+   * a concurrent open wins. Races are not fair, so it could otherwise lose until its timeout.
    */
   private static final int RETRY_PERIOD_DIVISOR = 8;
 
   private final ClusterView cluster;
   private final Scope operation;
   private final QuorumLogId metadataLogId;
-  private final long retryEndNanos;
   private final Backoff backoff = QuorumBackoff.createOpenBackoff();
+  private boolean hasContended;
+  private long retryEndNanos;
 
   OpenContention(ClusterView cluster, Scope operation, QuorumLogId metadataLogId) {
     this.cluster = cluster;
     this.operation = operation;
     this.metadataLogId = metadataLogId;
-    retryEndNanos =
-        cluster.getLoop().getNanoTime()
-            + cluster.getSettings().operationTimeout().toNanos() / RETRY_PERIOD_DIVISOR;
   }
 
   /**
@@ -52,6 +50,13 @@ final class OpenContention {
    * @param wasGranted true if a quorum granted {@code epoch}, so that no other open can win it
    */
   void waitForConcurrentOpen(long epoch, boolean wasGranted, long promise, LongConsumer onRetry) {
+    // An earlier wait for a quorum is no contention.
+    if (!hasContended) {
+      hasContended = true;
+      retryEndNanos =
+          cluster.getLoop().getNanoTime()
+              + cluster.getSettings().operationTimeout().toNanos() / RETRY_PERIOD_DIVISOR;
+    }
     operation.recordProblem("concurrent opens keep raising the epoch: promisedEpoch=" + promise);
     backoff.scheduleRetry(
         cluster.getLoop(), new Poller(epoch, wasGranted, promise, onRetry)::pollStatus);
