@@ -93,3 +93,9 @@ Nothing has been measured at the customer's load, so standbys are the default by
 
 Each of these mutations fails a test: no proof of ownership before a response, an open without its token, no grace after an outage, no truncation in place of a refused heartbeat, no candidate that follows
 the heartbeats, no backoff for a crashing member, an older snapshot that replaces a later one, a truncation before the save, a response from a state that has thrown, and no deletion of heartbeat logs.
+
+## Split elections
+
+Three replacements of a dead group needed 9.4 s instead of 3.8 s in one seed, after unrelated changes had shifted its schedule. Members that start together tick together, and their random delay
+is rounded to those ticks. All three opened the assignment log with one token in the same millisecond, and each got a minority, twice in a row. A member without a rank now also delays the open itself by
+a random part of one heartbeat interval.

@@ -138,6 +138,16 @@ final class Election {
     }
     isOpening = true;
     usedEpoch = Math.max(usedEpoch, range.epoch()) + 1;
+    if (rank == LAST_RANK) {
+      // Members that started together tick together. Their opens would each get a minority.
+      scope.schedule(
+          context.drawDelayNanos(context.getHeartbeatIntervalNanos()), this::openAssignmentLog);
+    } else {
+      openAssignmentLog();
+    }
+  }
+
+  private void openAssignmentLog() {
     scope.handleOpen(
         context.client().openWriter(context.names().getAssignmentLog(), usedEpoch),
         this::handleOpen,
