@@ -106,3 +106,11 @@ The new checks of batches have three gaps:
 - `SimulatedWriter` and `RecordedWriter` accept `RequestRefusedException` for a batch at any feature level, and the history checker requires no accepted batch. A run in which every batch is refused would pass. Only the tests of batches would fail.
 - The history checker keeps the intent of a refused truncation. It would miss a refusal that has truncated to the batch's start. The simulator detects that.
 - No test combines a false statement to `trust-disks` with batches or with an owner group.
+
+## A third review
+
+- `ResourceLimitsIT` failed with 56,056 seals against at most 53,429. The loaded node had been marked as down for 0.4 s, and it stopped at exactly its limit of 52,428 replicas. The test counted sent seals, and now counts granted ones.
+  A model that did not write the change found the old test wrong, and the new one stricter on the limit. It no longer bounds the refused seals.
+- The comparison of each unknown append and the corrected argument of the [token offset](token-offset.md) gave no wrong answer by reading. One race costs availability: an opener that has read the offset can fence an owner who has just cleared it, and then fail.
+- `writersLeaveANodeThatFillsDuringAZoneOutage` tests its name only indirectly, because the faulted writer's own move satisfies its count.
+- Not reviewed: the oracle's acceptance of new consumer ids after a statement at level 5.

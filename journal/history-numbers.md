@@ -115,3 +115,9 @@ The oracle now accepts replaced ids after a statement or rebuild, but only in a 
 - At level 5, upgraded tails and standbys only compare openers. A statement that a node of 0.3.1 executes resets nothing, and neither does one before the registry is migrated. A cursor of level 5 has no epoch until its next commit.
 - After a lost open, the consumer repeats the surviving epoch. A lost cursor is superseded only by a greater sequence or number, so that can recur until the consumer commits a record of the next open.
 - Two histories that both continue, after a fork or from a restored copy of a given-up disk, are not ordered by numbers. A resolved conflict still resets all cursors.
+
+## Whether to keep the design
+
+The plan was to revert this design if it is broken twice. Its first independent test found seven faults, which the sections above describe. Four were fixed at once, and the consumers' skip at level 5 afterwards. Two outages remain as known issues.
+That counts here as being broken once, because they came from one attempt, and because a revert would skip more: 2,000 records against none in the same run on real processes.
+The fixes have not been attacked yet. A wrong answer in a second independent test decides against the design.

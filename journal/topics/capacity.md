@@ -24,3 +24,5 @@
 | [overloaded-substitutions](../overloaded-substitutions.md) | 2027-01-09 | In a small simulation, substitutions under overload do not outlast it | Holds |
 | [full-clusters](../full-clusters.md) | 2027-01-09 | Partitions move by their measured sizes | Holds |
 | [full-voter-keeps-tombstones](../full-voter-keeps-tombstones.md) | 2027-01-09 | Tombstones do not wait for replicas that exceed a voter's heap | Holds |
+| [placement-near-capacity](../placement-near-capacity.md) | 2027-01-10 | Writers neither create nor keep a load that would fill a node, and repair leaves the last sixteenth to appends | Holds |
+| [transient-delays](../transient-delays.md) | 2027-01-10 | A delay must last, or be large, before a writer moves. A clean restart moves nothing, and placement settles at 75% occupancy | Holds |

@@ -40,3 +40,7 @@
 | [histogram-omits-outage](../histogram-omits-outage.md) | 2027-01-10 | The latency histogram counts every committed append from its call | Holds |
 | [blocked-callback-holds-reserve-slots](../blocked-callback-holds-reserve-slots.md) | 2027-01-09 | A blocked callback holds no reserve slot | Holds |
 | [closed-client-class-loader](../closed-client-class-loader.md) | 2027-01-09 | A closed client releases its class loader | Holds |
+| [foreign-refusals](../foreign-refusals.md) | 2027-01-10 | A refusal before the handshake's end is permanent only if the node has confirmed its identity; any other server is an unreachable node | Holds |
+| [required-cluster-id](../required-cluster-id.md) | 2027-01-10 | Only the id tells a client's cluster from another one, so it is required off loopback, and the vote among endpoints is deleted | Holds |
+| [storage-full-without-append](../storage-full-without-append.md) | 2027-01-10 | "Storage full" is a property of one pending append, so its commit ends the state without a callback | Holds |
+| [unsent-appends](../unsent-appends.md) | 2027-01-10 | An accepted append is rejected only with a proof from the log, so no copy of a process rejects what another commits | Holds |

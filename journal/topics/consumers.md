@@ -34,3 +34,4 @@
 | [subscription-limit-blocks-commits](../subscription-limit-blocks-commits.md) | 2027-01-09 | Calls, subscriptions and watches have separate shares of a node's limit | Holds |
 | [commit-beyond-end](../commit-beyond-end.md) | 2027-01-09 | A commit is accepted only up to a proven end | Holds |
 | [unknown-lag-shown-as-zero](../unknown-lag-shown-as-zero.md) | 2027-01-09 | A lag query fails for an expired consumer or an unreadable prefix | Holds |
+| [history-numbers](../history-numbers.md) | 2027-01-10 | After a false statement to `trust-disks`, readers fail or repeat records and skip none; one comparison replaces four mechanisms | Holds |

@@ -20,3 +20,4 @@
 | [full-load-0.3](../full-load-0.3.md) | 2027-01-08 | 36 nodes carried 1.2M records/s through a zone loss, with a worst p99 of 145 ms beside a probe of 63. 288 nodes needed 72 s to start | Partly superseded by [cold-start](../cold-start.md) |
 | [cluster-tail-latency](../cluster-tail-latency.md) | 2027-01-06 | Runs on separate machines, with each writer's latency set beside its hosts' stolen CPU time and retransmissions | Figures superseded by [the manual](../../docs/reference/performance-cluster.md) |
 | [costs-0.3.1](../costs-0.3.1.md) | 2027-01-09 | What the fixes of 0.3.1 cost in speed, availability and formats | Holds |
+| [where-the-time-goes](../where-the-time-goes.md) | 2027-01-10 | At 1.2M records/s the machines mostly wait. The product turns a probe's p99 of 61 and 286 ms into 0.9 and 8.7 s, on hosts that withheld a core per node | Holds |

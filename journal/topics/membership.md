@@ -43,3 +43,5 @@
 | [waiting-cases](../waiting-cases.md) | 2027-01-09 | Four windows are shorter; the remaining waits follow from the fault model | Holds |
 | [discarded-join-sources](../discarded-join-sources.md) | 2027-01-09 | A join restarts at once if only silent sources are pending | Holds |
 | [damaged-snapshot-repeats-rollback](../damaged-snapshot-repeats-rollback.md) | 2027-01-09 | The repair renames skipped snapshots | Holds |
+| [confirmed-votes](../confirmed-votes.md) | 2027-01-10 | An unconfirmed state let a node truncate committed records in the simulator. One class now counts votes, by the confirmed state | Holds |
+| [slow-condition-after-recovery](../slow-condition-after-recovery.md) | 2027-01-10 | A node that has a normal latency under a normal load loses its `SLOW` condition after about 6 s, instead of 120 s | Holds |

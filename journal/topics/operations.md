@@ -58,3 +58,7 @@
 | [interrupted-zookeeper-sync](../interrupted-zookeeper-sync.md) | 2027-01-09 | A start raises the epoch to that of the stored history | Holds |
 | [outlived-certificates](../outlived-certificates.md) | 2027-01-09 | Connections end with their certificates, and metrics need a rule | Holds |
 | [outlived-zookeeper-certificates](../outlived-zookeeper-certificates.md) | 2027-01-09 | Connections to ZooKeeper end with their certificates | Holds |
+| [compatibility-boundary](../compatibility-boundary.md) | 2027-01-10 | Nodes and clients run only from feature level 5 on, and `puffin-migration` raises a stopped cluster of any earlier release as its nodes start | Holds |
+| [connection-renewal](../connection-renewal.md) | 2027-01-10 | A connection is replaced while it still works, so a timely renewal costs no recovery and no segment | Holds |
+| [node-security](../node-security.md) | 2027-01-10 | Data files are owner-only, only registered nodes are nodes, and unsafe ZooKeeper set-ups are refused. A cut file can still lose TLS where plaintext is permitted | Holds |
+| [zookeeper-environments](../zookeeper-environments.md) | 2027-01-10 | Our processes give the JDK a resolver that falls back to the last known addresses, and health asks the leader about servers that the connect string does not list | Holds |

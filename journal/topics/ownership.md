@@ -13,3 +13,5 @@
 | [handover-remaining-turns](../handover-remaining-turns.md) | 2027-01-09 | A release's failure or timeout itself starts the remaining turns | Holds |
 | [release-holds-open-permit](../release-holds-open-permit.md) | 2027-01-09 | An open that waits for a release holds no permit | Holds |
 | [scope-leaks-permits](../scope-leaks-permits.md) | 2027-01-09 | Ending a scope releases the resources of its descendants | Holds |
+| [one-release-queue](../one-release-queue.md) | 2027-01-10 | One count bounds all calls of `releaseLog`, which removes the extra permit and its two bugs | Holds |
+| [owner-groups](../owner-groups.md) | 2027-01-10 | A library on ordinary logs assigns hash slots with fencing tokens, and measures silence in a member's own committed heartbeats | Holds |

@@ -41,3 +41,5 @@
 | [tombstones-across-an-mtu-fault](../tombstones-across-an-mtu-fault.md) | 2027-01-09 | Repeated stalls of a BULK connection also start the forwarding | Holds |
 | [tombstones-across-a-node-mtu-fault](../tombstones-across-a-node-mtu-fault.md) | 2027-01-10 | A bound on the wait of tombstones for anti-entropy let a fenced writer's truncation remove records | Open; the attempt was reverted |
 | [revived-segment-truncation](../revived-segment-truncation.md) | 2027-01-10 | The orphan collector applies a segment's truncation only while a quorum lists it as open | Holds |
+| [atomic-batches](../atomic-batches.md) | 2027-01-10 | A batch is one append for the writer and ordinary records for the node. No position ends inside one, so settling needs no new rule | Holds |
+| [polling-a-concurrent-open](../polling-a-concurrent-open.md) | 2027-01-10 | Racing opens no longer time out with slow round trips, because a loser polls instead of sealing again | Holds |

@@ -24,3 +24,5 @@
 | [stalled-reads](../stalled-reads.md) | 2027-01-09 | A read that takes 10 s makes its node slow | Holds |
 | [forwarded-join-reads](../forwarded-join-reads.md) | 2027-01-09 | Joins read through a third zone across a failed link | Holds |
 | [archive-reads](../archive-reads.md) | 2027-01-09 | Archive reads continue with the node that answered | Holds |
+| [late-pings-fail-health](../late-pings-fail-health.md) | 2027-01-10 | Anti-entropy finished under starvation, but each ping that was 200 ms late made its voter suspect again. Only a longer silence does so now | Holds |
+| [search-before-truncation](../search-before-truncation.md) | 2027-01-10 | `log read --since` and the new `findExactSequence` fail if the record before their result is truncated | Holds |

@@ -9,3 +9,4 @@
 | [two-wrong-clocks](../two-wrong-clocks.md) | 2027-01-09 | An epoch takes the time of a majority of nodes | Holds |
 | [uncommitted-timestamps](../uncommitted-timestamps.md) | 2027-01-09 | Discarded records do not raise later timestamps | Holds |
 | [two-wrong-clocks-and-a-slow-voter](../two-wrong-clocks-and-a-slow-voter.md) | 2027-01-09 | A clock query waits for the deciding voter | Holds |
+| [cluster-clock](../cluster-clock.md) | 2027-01-10 | Appends wait for a quorum's time after any sign of a clock fault, so no wrong clock of a writer dates a log in the future | Holds |
