@@ -131,3 +131,8 @@ Three mutations survived at first, and each showed a gap in the tests:
 - **Restart.** The join scenario restarted a node that lacked the batch. A new scenario restarts the holder.
 - **R29, end.** The comparison of records or the clone's segment revealed every clone earlier. The check matters only once the clone's records are truncated and its segment is no longer listed.
   Without it, the writer acknowledged a batch that was not in the log.
+
+## A trim inside a batch
+
+Two of 16,000 fixed seeds on two commits failed with a trim index inside a batch. A former member that is short of space trimmed to the end of each stored range that a voter had trimmed, and stored ranges can end anywhere.
+The voter now answers with its own trim index, which is a boundary. A voter of 0.3.1 answers as before, but batches need level 6.

@@ -1,6 +1,6 @@
 # Scheduling the tests
 
-Topic: verification. Date: 2027-01-10. Result: Parallel jobs cut CI from 22 to 14 minutes on 32 cores. The target of 10 is missed, because the tests need 276 minutes of CPU time.
+Topic: verification. Date: 2027-01-10. Result: Parallel jobs cut CI from 22 to 13 minutes on 32 cores. The target of 10 is missed, because the tests need 290 minutes of CPU time.
 
 ## Problem
 
@@ -20,8 +20,8 @@ Topic: verification. Date: 2027-01-10. Result: Parallel jobs cut CI from 22 to 1
 
 ## Result
 
-One run of 649967c3 took 13 min 50 s beside two small other jobs, with 276 minutes of CPU time. That is 8.6 minutes on 32 cores, if all were busy from the first second to the last. They are not: the first minute compiles, and
-the real-process tests, which wait much of the time, ended after about 12 minutes. The changes were not timed separately. The next gain must come from less work, such as class archives for the hundreds of short JVMs.
+One run of 0135c756 on the otherwise idle machine took 13 min, with 290 minutes of CPU time. That is 9 minutes on 32 cores, if all were busy from the first second to the last. They are not: the first minute compiles, and
+the real-process tests, which wait much of the time, ended after about 12 minutes, just before the simulator. The changes were not timed separately. The next gain must come from less work, such as class archives for the hundreds of short JVMs.
 
 ## What failed
 

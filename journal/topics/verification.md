@@ -24,4 +24,4 @@
 | [two-failing-seeds](../two-failing-seeds.md) | 2027-01-10 | A disk without a cluster state keeps its rebuild promise | Holds |
 | [changed-tests-0.4](../changed-tests-0.4.md) | 2027-01-10 | Most changed tests were as strict or had lost their mechanism; six checks were restored, and one change of the client had introduced a wrong answer | Holds |
 | [open-leads-0.4](../open-leads-0.4.md) | 2027-01-10 | What models' reviews and tests suspect but have not shown, and the design of one admission policy | Holds |
-| [test-scheduling](../test-scheduling.md) | 2027-01-10 | Parallel jobs cut CI from 22 to 14 minutes on 32 cores. The target of 10 is missed, because the tests need 276 minutes of CPU time | Holds |
+| [test-scheduling](../test-scheduling.md) | 2027-01-10 | Parallel jobs cut CI from 22 to 13 minutes on 32 cores. The target of 10 is missed, because the tests need 290 minutes of CPU time | Holds |

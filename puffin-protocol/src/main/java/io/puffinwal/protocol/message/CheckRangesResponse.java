@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param isPartitionComplete whether the voter holds every retained record of the partition
  * @param areRangesComplete whether it holds every retained record of the listed ranges
- * @param trimmedRanges the parts of the listed ranges that it has trimmed or deleted
+ * @param trimmedRanges for each listed range whose start it has trimmed, the range from there to
+ *     its trim index, or to {@code Long.MAX_VALUE} in a deleted segment
  */
 public record CheckRangesResponse(
     @Field(1) Result result,

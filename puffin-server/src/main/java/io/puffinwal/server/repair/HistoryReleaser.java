@@ -94,14 +94,14 @@ final class HistoryReleaser {
     return replica != null && replica.hasMissingRecord(range.startIndex(), range.endIndex());
   }
 
+  /** A stored range can end inside a batch, so the result ends where this voter's trim does. */
   private CheckRanges.Range findTrimmedPart(CheckRanges.Range range) {
     Replica replica = context.table().findReplica(range.id());
     if (replica != null && replica.getState().isDeleted()) {
-      return range;
+      return new CheckRanges.Range(range.id(), range.startIndex(), Long.MAX_VALUE);
     }
     long trimIndex = replica == null ? 0 : replica.getState().trimIndex();
-    return new CheckRanges.Range(
-        range.id(), range.startIndex(), Math.min(range.endIndex(), trimIndex));
+    return new CheckRanges.Range(range.id(), range.startIndex(), trimIndex);
   }
 
   private void checkVoter(Partition partition, Membership membership, int zoneIndex) {
