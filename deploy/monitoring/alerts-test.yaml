@@ -260,6 +260,19 @@ tests:
           - {labels: '{alertname="PuffinAppendLatencyHigh"}', value: 1}
           - {labels: '{alertname="PuffinNodeSlow"}', value: 1}
           - {labels: '{alertname="PuffinDiskStalled"}', value: 1}
+  - name: the stalls of one node's loop together exceed 1% of the time
+    interval: 15s
+    input_series:
+      - *up_a1
+      - *member_a1
+      - {series: 'puffin_loop_stall_seconds_total{job="puffin",instance="a1",cause="off_cpu"}', values: 0+0.1x80}
+      - {series: 'puffin_loop_stall_seconds_total{job="puffin",instance="a1",cause="seal"}', values: 0x7 0+0.1x72}
+    promql_expr_test:
+      - {expr: *ever_fired, eval_time: 6m, exp_samples: []}
+      - expr: *firing
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="PuffinLoopStalling"}', value: 1}
   - name: a log reaches its limit, and a node fills up
     interval: 15s
     input_series:

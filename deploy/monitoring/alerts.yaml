@@ -122,6 +122,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} needs {{ $value | humanizeDuration }} to make appends durable at p99."
           action: Compare its fsync latency and its journal backlog with the other nodes'.
+      - alert: PuffinLoopStalling
+        expr: sum without (cause) (rate(puffin_loop_stall_seconds_total[1m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The event loop of {{ $labels.instance }} stalls for {{ $value | humanizePercentage }} of the time.
+          action: See the label `cause` of puffin_loop_stall_seconds_total. For off_cpu, check the machine's CPU load and the JVM's garbage collection.
       - alert: PuffinDiskStalled
         expr: puffin_fsync_pending_seconds > 1
         for: 15s

@@ -221,6 +221,14 @@ public interface PuffinClient extends AutoCloseable {
   }
 
   /**
+   * Returns the stalls of the writers' I/O threads, sorted by cause. It is empty in an
+   * implementation that measures nothing, such as a test double.
+   */
+  default List<LoopStallMetrics> getLoopStalls() {
+    return List.of();
+  }
+
+  /**
    * Closes all writers as {@link LogWriter#close} does, fails pending operations and streams, and
    * releases the connections and threads. Waits for that unless it is called on an I/O thread. If a
    * callback blocks an I/O thread for 10 s, it interrupts that thread and returns.

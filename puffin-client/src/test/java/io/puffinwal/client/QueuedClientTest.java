@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,32 @@ final class QueuedClientTest {
       List<Long> expected = LongStream.range(0, 2000).boxed().toList();
       assertThat(results).allSatisfy(result -> assertThat(result.join()).isEqualTo(expected));
     }
+  }
+
+  @Test
+  void countsCallbackThatBlocksIoThreadAsOffCpuStall() {
+    Executor blockingExecutor =
+        task -> {
+          LockSupport.parkNanos(200_000_000);
+          pool.execute(task);
+        };
+    try (PuffinClient client = createClient(blockingExecutor)) {
+      LogWriter writer = client.openWriter("log").join();
+      long initialMicros = getOffCpuMicros(client);
+      // Each append commits in a later iteration, so the earlier iterations have been counted.
+      for (int count = 0; count < 3; count++) {
+        writer.appendRecord(PAYLOAD).join();
+      }
+
+      assertThat(getOffCpuMicros(client) - initialMicros).isGreaterThanOrEqualTo(200_000);
+    }
+  }
+
+  private static long getOffCpuMicros(PuffinClient client) {
+    return client.getLoopStalls().stream()
+        .filter(stalls -> stalls.cause().equals("off_cpu"))
+        .mapToLong(LoopStallMetrics::totalMicros)
+        .sum();
   }
 
   @Test

@@ -11,11 +11,14 @@ import io.micrometer.core.instrument.binder.MeterBinder;
 import io.puffinwal.client.AppendLatencyBucket;
 import io.puffinwal.client.AppendStage;
 import io.puffinwal.client.ClientMetrics;
+import io.puffinwal.client.LoopStallMetrics;
 import io.puffinwal.client.PuffinClient;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
@@ -102,6 +105,40 @@ public final class PuffinMeterBinder implements MeterBinder {
     for (AppendLatencyBucket bucket : client.getAppendLatencyBuckets()) {
       createBucketCounter(snapshot, bucket.maxLatencyMicros()).register(registry);
     }
+    registerStallTimers(registry, client, tags, ConcurrentHashMap.newKeySet());
+  }
+
+  /**
+   * Registers a timer for each cause that is not in {@code knownCauses}. Micrometer has no callback
+   * for a scrape, so reading any of these timers registers those of new causes.
+   */
+  private static void registerStallTimers(
+      MeterRegistry registry, PuffinClient client, Tags tags, Set<String> knownCauses) {
+    for (LoopStallMetrics stalls : client.getLoopStalls()) {
+      String cause = stalls.cause();
+      if (knownCauses.add(cause)) {
+        FunctionTimer.builder(
+                PREFIX + "loop.stalls",
+                client,
+                source -> {
+                  registerStallTimers(registry, source, tags, knownCauses);
+                  return sumStalls(source, cause, LoopStallMetrics::stallCount);
+                },
+                source -> (double) sumStalls(source, cause, LoopStallMetrics::totalMicros),
+                TimeUnit.MICROSECONDS)
+            .tags(tags)
+            .tag("cause", cause)
+            .register(registry);
+      }
+    }
+  }
+
+  private static long sumStalls(
+      PuffinClient client, String cause, ToLongFunction<LoopStallMetrics> getValue) {
+    return client.getLoopStalls().stream()
+        .filter(stalls -> stalls.cause().equals(cause))
+        .mapToLong(getValue)
+        .sum();
   }
 
   private FunctionTimer.Builder<PuffinClient> createTimer(

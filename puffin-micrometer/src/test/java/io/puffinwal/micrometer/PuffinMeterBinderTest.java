@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.MockClock;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.simple.SimpleConfig;
@@ -11,6 +12,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.puffinwal.client.AppendLatencyBucket;
 import io.puffinwal.client.AppendStage;
 import io.puffinwal.client.ClientMetrics;
+import io.puffinwal.client.LoopStallMetrics;
 import io.puffinwal.client.PuffinClient;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -24,15 +26,19 @@ class PuffinMeterBinderTest {
   private final MockClock clock = new MockClock();
   private final SimpleMeterRegistry registry = new SimpleMeterRegistry(SimpleConfig.DEFAULT, clock);
   private List<AppendLatencyBucket> buckets = createBuckets(5);
+  private List<LoopStallMetrics> stalls = List.of(new LoopStallMetrics("off_cpu", 0, 0));
   private final PuffinClient client =
       (PuffinClient)
           Proxy.newProxyInstance(
               getClass().getClassLoader(),
               new Class<?>[] {PuffinClient.class},
               (proxy, method, arguments) ->
-                  method.getName().equals("getMetrics")
-                      ? new ClientMetrics(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13)
-                      : buckets);
+                  switch (method.getName()) {
+                    case "getMetrics" ->
+                        new ClientMetrics(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13);
+                    case "getLoopStalls" -> stalls;
+                    default -> buckets;
+                  });
 
   @BeforeEach
   void bindClient() {
@@ -89,6 +95,21 @@ class PuffinMeterBinderTest {
 
     clock.addSeconds(1);
     assertThat(getBucketCount("+Inf")).isEqualTo(108);
+  }
+
+  @Test
+  void registersTimerOfNewStallCauseDuringScrape() {
+    stalls =
+        List.of(
+            new LoopStallMetrics("frame_ack", 2, 30_000), new LoopStallMetrics("off_cpu", 1, 0));
+
+    assertThat(getStallTimer("off_cpu").count()).isOne();
+    assertThat(getStallTimer("frame_ack").count()).isEqualTo(2);
+    assertThat(getStallTimer("frame_ack").totalTime(MICROSECONDS)).isCloseTo(30_000, within(0.001));
+  }
+
+  private FunctionTimer getStallTimer(String cause) {
+    return registry.get("puffin.client.loop.stalls").tag("cause", cause).functionTimer();
   }
 
   private double getBucketCount(String bound) {

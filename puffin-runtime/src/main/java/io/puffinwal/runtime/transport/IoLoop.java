@@ -8,7 +8,10 @@ import io.netty.util.concurrent.Future;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.TaskScheduler;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 class IoLoop implements EventLoop {
   static final long TASK_SLICE_NANOS = 500_000;
   private static final SecureRandom ENTROPY = new SecureRandom();
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final MpscUnboundedAtomicArrayQueue<Runnable> tasks =
       new MpscUnboundedAtomicArrayQueue<>(4096);
@@ -45,6 +49,7 @@ class IoLoop implements EventLoop {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final TaskScheduler taskScheduler =
       new TaskScheduler(slice -> pendingSlice = slice, System::nanoTime);
+  private final LoopMonitor monitor;
   private final Thread thread;
   private final ManualIoEventLoop nettyLoop;
   private final FlushScheduler flushScheduler;
@@ -65,6 +70,9 @@ class IoLoop implements EventLoop {
     this.onFatalError = onFatalError;
     thread = new FastThreadLocalThread(this::runUntilStopped, threadName);
     thread.setDaemon(true);
+    monitor =
+        new LoopMonitor(
+            System::nanoTime, THREADS::getCurrentThreadCpuTime, LoopTrace.startIfEnabled(thread));
     nettyLoop =
         new ManualIoEventLoop(thread, handlerFactory) {
           @Override
@@ -81,6 +89,15 @@ class IoLoop implements EventLoop {
 
   IoEventLoop getNettyLoop() {
     return nettyLoop;
+  }
+
+  LoopMonitor getMonitor() {
+    return monitor;
+  }
+
+  /** Returns the live counters of this loop's long iterations. */
+  public LoopStalls getStalls() {
+    return monitor.getStalls();
   }
 
   public boolean isLoopThread() {
@@ -123,7 +140,7 @@ class IoLoop implements EventLoop {
 
   @Override
   public void executeInGroup(SchedulingGroup group, Runnable task) {
-    taskScheduler.submitTask(group, task);
+    taskScheduler.submitTask(group, () -> runGuarded(task));
   }
 
   @Override
@@ -147,6 +164,11 @@ class IoLoop implements EventLoop {
   }
 
   @Override
+  public long getCpuNanos() {
+    return THREADS.getCurrentThreadCpuTime();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }
@@ -157,11 +179,19 @@ class IoLoop implements EventLoop {
     return () -> future.cancel(false);
   }
 
+  /** The monitor attributes each run to {@code task}, and not to the timer that repeats it. */
+  @Override
+  public Timer schedulePeriodically(Duration period, Runnable task) {
+    return EventLoop.super.schedulePeriodically(period, () -> runGuarded(task));
+  }
+
   /** Runs code of the state machine, whose exceptions Netty would log and ignore. */
   void runGuarded(Runnable task) {
     if (!isStopped) {
       try {
+        Object interruptedActivity = monitor.switchActivity(task.getClass());
         task.run();
+        monitor.switchActivity(interruptedActivity);
       } catch (Throwable cause) {
         reportFatalError(cause);
       }
@@ -188,9 +218,12 @@ class IoLoop implements EventLoop {
           // The acknowledgements of a finished write precede the deferred reads.
           runTasks();
           if (!isStopped) {
-            flushScheduler.flushConnections();
+            flushConnections();
           }
           mayHaveWork = true;
+        }
+        if (mayHaveWork) {
+          monitor.startIteration();
         }
         long startNanos = System.nanoTime();
         // For Netty, a negative timeout polls and 0 blocks indefinitely.
@@ -200,7 +233,7 @@ class IoLoop implements EventLoop {
         // Only an iteration that has polled was busy for its whole duration.
         boolean hasPolled = mayHaveWork;
         boolean hasBacklog = hasPolled && (!tasks.isEmpty() || flushScheduler.hasReadBacklog());
-        mayHaveWork = !isStopped && flushScheduler.flushConnections();
+        mayHaveWork = !isStopped && flushConnections();
         long busyNanos = excludePause(hasPolled ? System.nanoTime() - startNanos : 0);
         if (pendingSlice != null) {
           mayHaveWork = true;
@@ -208,6 +241,7 @@ class IoLoop implements EventLoop {
             runSlices();
           }
         }
+        monitor.endIteration();
       }
       if (!hasFailed) {
         flushScheduler.flushConnections();
@@ -217,6 +251,13 @@ class IoLoop implements EventLoop {
     } finally {
       closeNettyLoop();
     }
+  }
+
+  private boolean flushConnections() {
+    Object interruptedActivity = monitor.switchActivity(LoopMonitor.SocketActivity.SOCKET_WRITE);
+    boolean mayHaveWork = flushScheduler.flushConnections();
+    monitor.switchActivity(interruptedActivity);
+    return mayHaveWork;
   }
 
   /** A long iteration that follows a short one is usually a pause of the process, not load. */

@@ -407,7 +407,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     try {
       statistics.receivedMessageCounts[message.getType().getCode()]++;
+      Object interruptedActivity = loop.getMonitor().switchActivity(message.getType());
       listener.handleMessage(requestId, message);
+      loop.getMonitor().switchActivity(interruptedActivity);
     } catch (Throwable cause) {
       loop.reportFatalError(cause);
     }

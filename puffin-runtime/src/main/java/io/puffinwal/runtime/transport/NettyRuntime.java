@@ -27,7 +27,6 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -131,11 +130,6 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  @Override
-  public long getCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   /** Returns live counters, which may be read only on the loop. */

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ClientGroup;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.runtime.transport.LoopStalls;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TransportStatistics;
 import io.puffinwal.server.audit.AuditLog;
@@ -65,6 +66,7 @@ public final class NodeCollector {
     requests.collectMetrics(builder);
     collectStore(builder, store.getStatistics());
     collectTransport(builder, runtime.getStatistics());
+    collectLoopStalls(builder, runtime.getStalls().getTotalByCause());
     collectZooKeeper(builder);
     new SecurityStatus(runtime, zooKeeper).collectMetrics(builder);
     builder.addGauge(
@@ -164,6 +166,22 @@ public final class NodeCollector {
         "network_malformed_frames", "Invalid frames received", statistics.getMalformedFrameCount());
     builder.addCounter(
         "tls_handshake_failures", "Failed TLS handshakes", statistics.getHandshakeFailureCount());
+  }
+
+  private static void collectLoopStalls(
+      SnapshotBuilder builder, Map<String, LoopStalls.Total> totalByCause) {
+    builder.addCounters(
+        "loop_stalls",
+        "Event loop iterations of 5 ms or more",
+        "cause",
+        totalByCause,
+        total -> (double) total.count());
+    builder.addCounters(
+        "loop_stall_seconds",
+        "Their total duration",
+        "cause",
+        totalByCause,
+        total -> total.durationNanos() / 1e9);
   }
 
   private void collectZooKeeper(SnapshotBuilder builder) {

@@ -55,13 +55,7 @@ final class SnapshotBuilder {
   /** Adds a gauge with one series per constant of an enum, which bounds the label's values. */
   <T extends Enum<T>> void addGauges(
       String name, String help, String label, T[] constants, ToDoubleFunction<T> getValue) {
-    addGauges(
-        name,
-        help,
-        label,
-        Arrays.stream(constants)
-            .collect(Collectors.toMap(SnapshotBuilder::formatLabel, constant -> constant)),
-        getValue);
+    addGauges(name, help, label, mapByLabel(constants), getValue);
   }
 
   void addCounter(String name, String help, double value) {
@@ -80,14 +74,20 @@ final class SnapshotBuilder {
   /** Adds a counter with one series per constant of an enum. */
   <T extends Enum<T>> void addCounters(
       String name, String help, String label, T[] constants, ToDoubleFunction<T> getValue) {
+    addCounters(name, help, label, mapByLabel(constants), getValue);
+  }
+
+  /** Adds a counter with one series per key of {@code values}, whose number must be bounded. */
+  <T> void addCounters(
+      String name, String help, String label, Map<String, T> values, ToDoubleFunction<T> getValue) {
     CounterSnapshot.Builder builder = CounterSnapshot.builder().name(PREFIX + name).help(help);
-    for (T constant : constants) {
-      builder.dataPoint(
-          CounterDataPointSnapshot.builder()
-              .labels(Labels.of(label, formatLabel(constant)))
-              .value(getValue.applyAsDouble(constant))
-              .build());
-    }
+    values.forEach(
+        (key, value) ->
+            builder.dataPoint(
+                CounterDataPointSnapshot.builder()
+                    .labels(Labels.of(label, key))
+                    .value(getValue.applyAsDouble(value))
+                    .build()));
     snapshots.add(builder.build());
   }
 
@@ -97,6 +97,11 @@ final class SnapshotBuilder {
 
   List<MetricSnapshot> getSnapshots() {
     return snapshots;
+  }
+
+  private static <T extends Enum<T>> Map<String, T> mapByLabel(T[] constants) {
+    return Arrays.stream(constants)
+        .collect(Collectors.toMap(SnapshotBuilder::formatLabel, constant -> constant));
   }
 
   static String formatLabel(Enum<?> constant) {

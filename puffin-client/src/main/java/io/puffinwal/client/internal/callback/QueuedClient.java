@@ -11,6 +11,7 @@ import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.LoopStallMetrics;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.handover.HandoverScheduler;
@@ -156,6 +157,11 @@ public final class QueuedClient implements PuffinClient {
   @Override
   public List<AppendLatencyBucket> getAppendLatencyBuckets() {
     return client.getAppendLatencyBuckets();
+  }
+
+  @Override
+  public List<LoopStallMetrics> getLoopStalls() {
+    return client.getLoopStalls();
   }
 
   @Override

@@ -3,15 +3,19 @@ package io.puffinwal.client.internal.core;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.LoopStallMetrics;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.HeapBackoff;
+import io.puffinwal.runtime.transport.LoopStalls;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +28,7 @@ public final class ThreadedClient extends ClientCore {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final List<Thread> threads;
+  private final List<LoopStalls> writerStalls;
   private final HeapBackoff heapBackoff = new HeapBackoff();
 
   private ThreadedClient(
@@ -37,6 +42,8 @@ public final class ThreadedClient extends ClientCore {
         initialCount,
         settings);
     this.threads = threads;
+    writerStalls =
+        runtimes.stream().limit(runtimes.size() / 2).map(NettyRuntime::getStalls).toList();
   }
 
   private static List<Transport> createTransports(List<NettyRuntime> runtimes) {
@@ -100,6 +107,24 @@ public final class ThreadedClient extends ClientCore {
       throw e;
     }
     return started.join();
+  }
+
+  @Override
+  public List<LoopStallMetrics> getLoopStalls() {
+    Map<String, LoopStalls.Total> totalByCause = new TreeMap<>();
+    for (LoopStalls stalls : writerStalls) {
+      stalls
+          .getTotalByCause()
+          .forEach((cause, total) -> totalByCause.merge(cause, total, LoopStalls.Total::addTotal));
+    }
+    return totalByCause.entrySet().stream()
+        .map(
+            entry ->
+                new LoopStallMetrics(
+                    entry.getKey(),
+                    entry.getValue().count(),
+                    entry.getValue().durationNanos() / 1000))
+        .toList();
   }
 
   @Override
