@@ -171,12 +171,12 @@ class ModuleRulesTest {
             resideInAnyPackage("..client.internal..", "io.puffinwal.protocol..", "io.netty.."));
   }
 
-  /** The HTTP server for metrics is the one other user of sockets. */
+  /** The HTTP server for metrics and the zone proxy are the other users of sockets. */
   @Test
   void onlyTheRuntimeHoldsTheEventLoopAndTransport() {
     noClasses()
         .that()
-        .resideOutsideOfPackages("io.puffinwal.runtime..", "..server.process")
+        .resideOutsideOfPackages("io.puffinwal.runtime..", "..server.process", "..cli.proxy")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("io.netty.channel..", "io.netty.bootstrap..")

@@ -1,85 +1,98 @@
 package io.puffinwal.cli.proxy;
 
-import java.io.IOException;
-import java.net.Socket;
-import java.util.Arrays;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One direction of a proxied TCP connection. Bytes keep their order, and so does the end of the
- * stream. The queue is bounded, so a blocked link blocks the sender once the queue is full.
+ * One direction of a proxied TCP connection, on the event loop of both its channels. Bytes keep
+ * their order, and so does the end of the stream. A blocked link or a slow receiver blocks the
+ * sender once {@link #MAX_CHUNK_COUNT} chunks are unwritten.
  */
-final class ProxyStream {
-  private static final Logger LOG = LoggerFactory.getLogger(ProxyStream.class);
-  private static final int BUFFER_BYTES = 64 * 1024;
-  private static final int QUEUE_CAPACITY = 256;
+@SuppressWarnings("FutureReturnValueIgnored") // The source learns of a failure from the other link.
+final class ProxyStream extends ChannelInboundHandlerAdapter {
+  private static final int MAX_CHUNK_COUNT = 256;
 
-  /** Bytes to forward at {@code deliveryNanos}. An empty array marks the end of the stream. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared or shared.
-  private record Chunk(long deliveryNanos, byte[] bytes) {}
+  /** Bytes to forward at {@code deliveryNanos}. An empty buffer marks the end of the stream. */
+  private record Chunk(long deliveryNanos, ByteBuf bytes) {}
 
-  private final BlockingQueue<Chunk> chunks = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
-  private final Socket source;
-  private final Socket destination;
+  private final Queue<Chunk> chunks = new ArrayDeque<>();
+  private final Channel source;
+  private final Channel destination;
   private final ZoneLink link;
+  private int unwrittenChunkCount;
 
-  ProxyStream(Socket source, Socket destination, ZoneLink link) {
+  /** Whether a call of {@link #forwardChunks} is pending. The first one follows the connection. */
+  private boolean isForwardingPending = true;
+
+  ProxyStream(Channel source, Channel destination, ZoneLink link) {
     this.source = source;
     this.destination = destination;
     this.link = link;
   }
 
-  /** Forwards bytes until the end of the source stream has crossed the link. */
-  void forwardBytes() throws InterruptedException {
-    Thread receiver = Thread.startVirtualThread(this::receiveChunks);
-    try {
-      while (true) {
-        Chunk chunk = chunks.take();
-        TimeUnit.NANOSECONDS.sleep(chunk.deliveryNanos() - System.nanoTime());
-        link.waitUntilUnblocked();
-        if (chunk.bytes().length == 0) {
-          return;
-        }
-        sendChunk(chunk);
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    addChunk((ByteBuf) message);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    addChunk(Unpooled.EMPTY_BUFFER);
+  }
+
+  /** A reset ends the stream. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+
+  /** Writes the chunks that are due, and schedules itself for the others. */
+  void forwardChunks() {
+    isForwardingPending = false;
+    while (!isForwardingPending && !chunks.isEmpty()) {
+      long waitNanos = chunks.element().deliveryNanos() - System.nanoTime();
+      if (waitNanos > 0) {
+        isForwardingPending = true;
+        source.eventLoop().schedule(this::forwardChunks, waitNanos, TimeUnit.NANOSECONDS);
+      } else if (link.isBlocked()) {
+        isForwardingPending = true;
+        link.awaitUnblocked().thenRunAsync(this::forwardChunks, source.eventLoop());
+      } else {
+        writeChunk(chunks.remove());
       }
-    } finally {
-      receiver.interrupt();
+    }
+    destination.flush();
+  }
+
+  private void addChunk(ByteBuf bytes) {
+    chunks.add(new Chunk(System.nanoTime() + link.getDelayNanos(), bytes));
+    addUnwrittenChunks(1);
+    if (!isForwardingPending) {
+      forwardChunks();
     }
   }
 
-  private void sendChunk(Chunk chunk) {
-    try {
-      destination.getOutputStream().write(chunk.bytes());
-    } catch (IOException exception) {
-      // The source learns of the failure through the opposite link, which may be blocked.
-      LOG.trace("Write failed: destination={}", destination, exception);
-    }
+  private void writeChunk(Chunk chunk) {
+    boolean isEnd = !chunk.bytes().isReadable();
+    destination
+        .write(chunk.bytes())
+        .addListener(
+            _ -> {
+              addUnwrittenChunks(-1);
+              if (isEnd) {
+                destination.close();
+              }
+            });
   }
 
-  private void receiveChunks() {
-    byte[] buffer = new byte[BUFFER_BYTES];
-    try {
-      int byteCount;
-      do {
-        byteCount = readBytes(buffer);
-        chunks.put(
-            new Chunk(System.nanoTime() + link.getDelayNanos(), Arrays.copyOf(buffer, byteCount)));
-      } while (byteCount > 0);
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  /** Returns the number of bytes read, or 0 if the source is closed or reset. */
-  private int readBytes(byte[] buffer) {
-    try {
-      return Math.max(0, source.getInputStream().read(buffer));
-    } catch (IOException exception) {
-      return 0;
-    }
+  private void addUnwrittenChunks(int count) {
+    unwrittenChunkCount += count;
+    source.config().setAutoRead(unwrittenChunkCount < MAX_CHUNK_COUNT);
   }
 }

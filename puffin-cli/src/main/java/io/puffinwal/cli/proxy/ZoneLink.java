@@ -1,12 +1,13 @@
 package io.puffinwal.cli.proxy;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** The state of the traffic from one zone to another, in one direction. Thread-safe. */
 public final class ZoneLink {
   private final long baseDelayNanos;
   private volatile long extraDelayNanos;
-  private volatile boolean blocked;
+  private volatile CompletableFuture<Void> unblocked = CompletableFuture.completedFuture(null);
 
   ZoneLink(Duration baseDelay) {
     this.baseDelayNanos = baseDelay.toNanos();
@@ -17,8 +18,11 @@ public final class ZoneLink {
    * are delivered late, when the link is unblocked, as TCP does after a partition.
    */
   public synchronized void setBlocked(boolean blocked) {
-    this.blocked = blocked;
-    notifyAll();
+    if (!blocked) {
+      unblocked.complete(null);
+    } else if (unblocked.isDone()) {
+      unblocked = new CompletableFuture<>();
+    }
   }
 
   /** Sets a delay that is added to the link's base delay. */
@@ -30,13 +34,11 @@ public final class ZoneLink {
     return baseDelayNanos + extraDelayNanos;
   }
 
-  void waitUntilUnblocked() throws InterruptedException {
-    if (blocked) {
-      synchronized (this) {
-        while (blocked) {
-          wait();
-        }
-      }
-    }
+  boolean isBlocked() {
+    return !unblocked.isDone();
+  }
+
+  CompletableFuture<Void> awaitUnblocked() {
+    return unblocked;
   }
 }

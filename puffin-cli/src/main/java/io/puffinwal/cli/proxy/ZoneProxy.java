@@ -1,25 +1,29 @@
 package io.puffinwal.cli.proxy;
 
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A TCP proxy that injects latency and partitions between the zones of a loopback cluster.
@@ -35,6 +39,7 @@ import org.slf4j.LoggerFactory;
  * {@link #createHostsOption} makes a JVM resolve "localhost" in that way. Any other process is in
  * zone 0.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed connection ends with closed channels.
 public final class ZoneProxy implements AutoCloseable {
   /** The address that proxied servers listen on. */
   public static final String SERVER_HOST = "127.0.0.100";
@@ -45,7 +50,6 @@ public final class ZoneProxy implements AutoCloseable {
   /** The zone index of every ZooKeeper server: the ensemble is reachable or not as a whole. */
   public static final int ZOOKEEPER_ZONE = -1;
 
-  private static final Logger LOG = LoggerFactory.getLogger(ZoneProxy.class);
   private static final int ACCEPT_BACKLOG = 1024;
 
   /** A server that listens on {@link #SERVER_HOST} and {@code port}. */
@@ -58,10 +62,15 @@ public final class ZoneProxy implements AutoCloseable {
 
   private record ZonePair(int sourceZone, int destinationZone) {}
 
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  // Epoll's timers have a resolution of nanoseconds, and those of Java's selector one of 1 ms.
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(
+          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8),
+          new DefaultThreadFactory("zone-proxy", true),
+          EpollIoHandler.newFactory());
   private final Map<ZonePair, ZoneLink> links = new ConcurrentHashMap<>();
-  private final List<ServerSocket> listeners = new ArrayList<>();
-  private final Set<Socket> openSockets = ConcurrentHashMap.newKeySet();
+  private final ChannelGroup openChannels =
+      new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final Duration zoneRoundTrip;
 
   private ZoneProxy(Duration zoneRoundTrip) {
@@ -113,81 +122,72 @@ public final class ZoneProxy implements AutoCloseable {
   }
 
   /** Closes every current connection. Bytes that have not been forwarded yet are lost. */
-  public void closeConnections() throws IOException {
-    for (Socket socket : openSockets) {
-      socket.close();
-    }
+  public void closeConnections() {
+    openChannels.close().awaitUninterruptibly();
   }
 
   @Override
-  public void close() throws IOException {
-    executor.shutdownNow();
-    for (ServerSocket listener : listeners) {
-      listener.close();
-    }
-    closeConnections();
+  public void close() {
+    loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   private void startListener(Route route, int sourceZone) throws IOException {
     var address = new InetSocketAddress(getZoneAddress(sourceZone), route.port());
-    var listener = new ServerSocket();
-    listeners.add(listener);
-    try {
-      listener.bind(address, ACCEPT_BACKLOG);
-    } catch (IOException exception) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel client) {
+                    forwardConnection(client, route, sourceZone);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
       close();
       throw new IOException(
-          "The zone proxy cannot listen on %s: %s".formatted(address, exception.getMessage()),
-          exception);
-    }
-    executor.execute(() -> acceptConnections(listener, route, sourceZone));
-  }
-
-  private void acceptConnections(ServerSocket listener, Route route, int sourceZone) {
-    try {
-      while (true) {
-        Socket client = listener.accept();
-        openSockets.add(client);
-        executor.execute(() -> forwardConnection(client, route, sourceZone));
-      }
-    } catch (IOException | RejectedExecutionException exception) {
-      if (!executor.isShutdown()) {
-        LOG.error("The zone proxy stopped accepting: listener={}", listener, exception);
-      }
+          "The zone proxy cannot listen on %s: %s".formatted(address, binding.cause().getMessage()),
+          binding.cause());
     }
   }
 
-  private void forwardConnection(Socket client, Route route, int sourceZone) {
+  private void forwardConnection(Channel client, Route route, int sourceZone) {
     ZoneLink requestLink = getLink(sourceZone, route.zoneIndex());
     ZoneLink responseLink = getLink(route.zoneIndex(), sourceZone);
-    var server = new Socket();
-    openSockets.add(server);
-    try (client;
-        server) {
-      // A TCP handshake needs both directions.
-      requestLink.waitUntilUnblocked();
-      responseLink.waitUntilUnblocked();
-      server.connect(new InetSocketAddress(SERVER_HOST, route.port()));
-      client.setTcpNoDelay(true);
-      server.setTcpNoDelay(true);
-      executor.invokeAny(
-          List.of(
-              createTask(new ProxyStream(client, server, requestLink)),
-              createTask(new ProxyStream(server, client, responseLink))));
-    } catch (IOException | ExecutionException | RejectedExecutionException exception) {
-      LOG.debug("Connection failed: route={} sourceZone={}", route, sourceZone, exception);
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-    } finally {
-      openSockets.remove(client);
-      openSockets.remove(server);
-    }
+    var server = new EpollSocketChannel();
+    ProxyStream requests = addStream(client, server, requestLink);
+    ProxyStream responses = addStream(server, client, responseLink);
+    client.eventLoop().register(server);
+    // A TCP handshake needs both directions.
+    requestLink
+        .awaitUnblocked()
+        .thenCompose(_ -> responseLink.awaitUnblocked())
+        .thenRunAsync(
+            () ->
+                server
+                    .connect(new InetSocketAddress(SERVER_HOST, route.port()))
+                    .addListener(
+                        connection -> {
+                          if (!connection.isSuccess()) {
+                            server.close();
+                            client.close();
+                          }
+                          requests.forwardChunks();
+                          responses.forwardChunks();
+                        }),
+            client.eventLoop());
   }
 
-  private static Callable<ProxyStream> createTask(ProxyStream stream) {
-    return () -> {
-      stream.forwardBytes();
-      return stream;
-    };
+  private ProxyStream addStream(Channel source, Channel destination, ZoneLink link) {
+    var stream = new ProxyStream(source, destination, link);
+    // A failed write must not discard the bytes that the channel has received.
+    source.config().setAutoClose(false);
+    source.pipeline().addLast(stream);
+    openChannels.add(source);
+    return stream;
   }
 }

@@ -87,6 +87,46 @@ class ZoneProxyTest {
     }
   }
 
+  @Test
+  void deliversAClosureOnlyAfterTheLinkIsUnblocked() throws IOException {
+    try (Socket client = connectFromZone(0)) {
+      try (Socket server = listener.accept()) {
+        assertDelivered(client, server);
+        proxy.getLink(SERVER_ZONE, 0).setBlocked(true);
+      }
+      client.getOutputStream().write(7);
+      client.setSoTimeout(300);
+      assertThatThrownBy(client.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+
+      proxy.getLink(SERVER_ZONE, 0).setBlocked(false);
+      client.setSoTimeout(0);
+      assertThat(client.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void closesBothEndsOfABlockedConnection() throws IOException {
+    try (Socket client = connectFromZone(0);
+        Socket server = listener.accept()) {
+      assertDelivered(client, server);
+      proxy.getLink(0, SERVER_ZONE).setBlocked(true);
+      proxy.getLink(SERVER_ZONE, 0).setBlocked(true);
+
+      proxy.closeConnections();
+
+      assertThat(client.getInputStream().read()).isEqualTo(-1);
+      assertThat(server.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void closesTheClientIfTheServerRefuses() throws IOException {
+    listener.close();
+    try (Socket client = connectFromZone(0)) {
+      assertThat(client.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
   private Socket connectFromZone(int zoneIndex) throws IOException {
     return new Socket(ZoneProxy.getZoneAddress(zoneIndex), listener.getLocalPort());
   }
