@@ -1,7 +1,7 @@
 // An LD_PRELOAD library that slows one process's disk, or its connections to one port. The fault
 // lasts while the file $IO_FAULT_DIRECTORY/PID holds four integers:
 //
-//   DISK_DELAY_MICROS  added to every O_DSYNC write
+//   DISK_DELAY_MICROS  added to every O_DSYNC write, fsync and fdatasync
 //   PORT               selects the TCP connections to this port for the next two
 //   SEND_DELAY_MICROS  added to the bytes that the process sends, without blocking it
 //   BYTES_PER_SECOND   the limit of each connection, or 0
@@ -159,6 +159,16 @@ int close(int descriptor) {
     connections[descriptor].generation++;
   }
   return CALL_ORIGINAL(close, descriptor);
+}
+
+int fsync(int descriptor) {
+  if (disk_delay_micros) usleep(disk_delay_micros);
+  return CALL_ORIGINAL(fsync, descriptor);
+}
+
+int fdatasync(int descriptor) {
+  if (disk_delay_micros) usleep(disk_delay_micros);
+  return CALL_ORIGINAL(fdatasync, descriptor);
 }
 
 ssize_t pwrite64(int descriptor, const void *buffer, size_t byte_count, off64_t offset) {

@@ -16,6 +16,7 @@ from pathlib import Path
 import faults
 import report
 import system_usage
+from local_bookies import LocalBookies
 from local_cluster import Cluster, create_parser, measure_live_heap_bytes
 from local_processes import LocalProcesses
 
@@ -33,14 +34,34 @@ def parse_options(arguments: list[str]) -> tuple[argparse.Namespace, list[str]]:
              help="prints the writers' live heap, which pauses them")
     options, run_flags = parser.parse_known_args(arguments)
     faults.validate_faults(parser, options.fault, options.nodes_per_zone, is_one_machine=True)
-    if options.fault and options.system != "puffin":
-        parser.error("--fault needs --system puffin; bench/run-machine has faults for BookKeeper")
+    if options.system == "bookkeeper":
+        if options.measure_recovery:
+            parser.error("--measure-recovery needs --system puffin")
+        for fault in options.fault:
+            if fault.kind == "replace" or not re.fullmatch(r"(busiest-)?[abc]\d*", fault.target):
+                parser.error(f"--fault {fault.kind}:{fault.target} needs --system puffin")
     return options, run_flags
 
 
 def print_writer_heap(processes: LocalProcesses, second: int) -> None:
     heap_bytes = sum(map(measure_live_heap_bytes, processes.list_writer_pids(False)))
     print(f"{second}s: writerLiveHeapMiB={heap_bytes >> 20}")
+
+
+def list_unpublished_losses(fault_list: list[faults.Fault], log_directory: Path) -> list[str]:
+    """Returns the failed nodes and zones that no controller has marked as down.
+
+    A controller that writes no state causes no work, so its run would have the best latency.
+    """
+    log_text = "".join(path.read_text() for path in log_directory.glob("*.log"))
+    return [
+        fault.target
+        for fault in fault_list
+        if fault.kind in ("pause", "kill")
+        and fault.end_second - fault.start_second >= 5
+        and re.fullmatch(r"[abc]\d*", fault.target)
+        and not re.search(rf"Node {fault.target}\d* is DOWN", log_text)
+    ]
 
 
 def run_benchmark(options: argparse.Namespace, run_flags: list[str], directory: Path) -> int:
@@ -70,7 +91,11 @@ def run_benchmark(options: argparse.Namespace, run_flags: list[str], directory: 
             elif match := re.match(r"Measuring for \d+ s from (\S+),", line):
                 cluster = Cluster(options.home, next(directory.glob("*/cluster")), environment)
                 cluster.read_description()
-                processes = LocalProcesses(cluster, options.measure_recovery)
+                processes = (
+                    LocalProcesses(cluster, options.measure_recovery)
+                    if options.system == "puffin"
+                    else LocalBookies(cluster)
+                )
                 start_time = datetime.fromisoformat(match[1]).timestamp()
                 schedule = faults.FaultSchedule(options.fault, processes, start_time, directory)
                 # Open files outlive the removal of the cluster.
@@ -98,6 +123,10 @@ def run_benchmark(options: argparse.Namespace, run_flags: list[str], directory: 
     print(report.format_result(result))
     if unfinished_faults:
         sys.exit(f"error: these faults failed or outlasted the load: {unfinished_faults}")
+    if options.system == "puffin" and (
+        targets := list_unpublished_losses(options.fault, result_directory)
+    ):
+        sys.exit(f"error: no controller published the loss of {targets}")
     return exit_code
 
 

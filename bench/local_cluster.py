@@ -46,9 +46,8 @@ class Cluster:
     def read_description(self) -> None:
         """Learns the processes that `puffin local start` has started last."""
         description = json.loads((self.directory / "cluster.json").read_text())
-        endpoints = description.get("endpoints", "").split(",")
-        # BookKeeper's description has no endpoints, and so adds no nodes.
-        for node, address in zip(description["nodes"], filter(None, endpoints), strict=False):
+        endpoints = description["endpoints"].split(",")
+        for node, address in zip(description["nodes"], endpoints, strict=False):
             self.nodes[node["id"]] = node | {"port": int(address.split(":")[1])}
         self.environment |= description.get("environment", {})
 

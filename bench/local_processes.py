@@ -25,13 +25,19 @@ class LocalProcesses(faults.Processes):
     def resolve_target(self, target: str) -> str:
         cluster = self.cluster
         if target == "controller":
-            node_ids, metric = list(cluster.nodes), "puffin_controller_active"
+            node_ids, read_key = list(cluster.nodes), self.read_controller_flag
         elif target.startswith("busiest-"):
-            node_ids, metric = cluster.list_node_ids(target[-1]), "puffin_appended_bytes_total"
+            node_ids, read_key = cluster.list_node_ids(target[-1]), self.read_appended_bytes
         else:
             return target
         node_ids = [node_id for node_id in node_ids if not self.is_paused(node_id)]
-        return max(node_ids, key=lambda node_id: cluster.read_metric(node_id, metric) or 0)
+        return max(node_ids, key=read_key)
+
+    def read_controller_flag(self, node_id: str) -> float:
+        return self.cluster.sum_metric([node_id], "puffin_controller_active")
+
+    def read_appended_bytes(self, node_id: str) -> float:
+        return self.cluster.sum_metric([node_id], "puffin_appended_bytes_total")
 
     def is_paused(self, node_id: str) -> bool:
         return bool(self.paused_targets & {node_id, node_id[0]})
@@ -67,12 +73,16 @@ class LocalProcesses(faults.Processes):
             self.cluster.wait_for_exit(node_id)
         if self.measures_recovery and node_ids:
             threading.Thread(target=self.measure_return, args=[target], daemon=True).start()
-        self.cluster.run_command("local", "start", "--directory", self.cluster.directory)
-        self.cluster.read_description()
+        self.start_nodes(node_ids)
         print(f"{target} served after {time.monotonic() - start_time:.1f} s")
         if target == self.stopped_target:
             self.stopped_target = ""
             self.maintenance_lock.release()
+
+    def start_nodes(self, node_ids: list[str]) -> None:
+        """Returns when they serve. Starts every other server that is not running too."""
+        self.cluster.run_command("local", "start", "--directory", self.cluster.directory)
+        self.cluster.read_description()
 
     def replace_servers(self, target: str) -> None:
         for node_id in self.cluster.list_node_ids(target):
