@@ -233,6 +233,16 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
         : 0;
   }
 
+  /** R30: returns true if the last record belongs to an atomic batch that it does not end. */
+  public boolean endsInsideBatch(QuorumLogId id) {
+    int endOffset = data.writerIndex();
+    return count > 0
+        && id.hasTimestamps()
+        && getSizeBytes() >= RecordTrailer.MAX_BYTES
+        && RecordTrailer.hasBatchFields(data.getLong(endOffset - Long.BYTES))
+        && !RecordTrailer.isLastOfBatch(data.getInt(endOffset - RecordTrailer.MAX_BYTES));
+  }
+
   private int findOffsetAfter(int startOffset, long recordCount) {
     int offset = startOffset;
     for (long index = 0; index < recordCount; index++) {

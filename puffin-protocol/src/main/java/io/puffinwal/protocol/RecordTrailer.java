@@ -46,4 +46,8 @@ public final class RecordTrailer {
   public static int getBatchSize(int batchFields) {
     return batchFields & 0xFFFF;
   }
+
+  public static boolean isLastOfBatch(int batchFields) {
+    return getBatchIndex(batchFields) + 1 == getBatchSize(batchFields);
+  }
 }

@@ -26,12 +26,4 @@ public record StoreStatistics(
     long pendingSyncNanos,
     long damagedRecordCount,
     long oldestTaskNumber,
-    boolean isWritingNodeMetadata) {
-  /**
-   * Returns true if writes that can wait should leave the remaining space to appends: the records
-   * are nearly at the limit, or garbage is not reclaimed as fast as space is used.
-   */
-  public boolean isNearlyFull() {
-    return liveBytes >= nearlyFullBytes || usedBytes >= nearlyFullBytes + capacityBytes / 16;
-  }
-}
+    boolean isWritingNodeMetadata) {}

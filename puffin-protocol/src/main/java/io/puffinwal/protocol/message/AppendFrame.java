@@ -7,6 +7,7 @@ import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.RecordTrailer;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -259,6 +260,17 @@ public final class AppendFrame implements Message {
     int recordBytes = recordOffsets[entryIndex + 1] - recordOffsets[entryIndex];
     // An entry without records must have no bytes.
     return (difference | (recordBytes & ((end - start - 1) >> 31))) == 0;
+  }
+
+  /**
+   * R30: returns true if the entry's last bytes are the trailer of a record that does not end its
+   * batch. In a segment without timestamps they are payload.
+   */
+  public boolean mayEndInsideBatch(int entryIndex) {
+    int endOffset = recordOffsets[entryIndex + 1];
+    return getRecordCount(entryIndex) > 0
+        && RecordTrailer.hasBatchFields(fields.getLong(endOffset - Long.BYTES))
+        && !RecordTrailer.isLastOfBatch(fields.getInt(endOffset - RecordTrailer.MAX_BYTES));
   }
 
   private long[] computeChecksums() {

@@ -97,7 +97,8 @@ final class CursorCollector {
   /** A full node keeps its reserve for truncations and takeovers. */
   private void removeCursors(Replica replica, DroppedCursors droppedCursors) {
     ReplicaState state = replica.getState();
-    if (replica.getPartition().isServing() && !context.store().isFull()) {
+    if (replica.getPartition().isServing()
+        && context.table().getAdmissionPolicy().admitsCleanup()) {
       context.table().update(replica, droppedCursors::removeFrom);
     } else if (replica.getPartition().isVoter() || replica.getPartition().isJoinTarget()) {
       isPassRequired |= !droppedCursors.removeFrom(state).equals(state);

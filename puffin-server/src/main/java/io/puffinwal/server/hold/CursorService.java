@@ -240,7 +240,7 @@ public final class CursorService {
               .removeIf(droppedIds::contains, context.cluster().getState().version());
       String limitRefusal =
           cursors.getSizeBytes() > previous.getSizeBytes()
-              ? table.getLimit().findCursorRefusal()
+              ? table.getAdmissionPolicy().findCursorRefusal()
               : null;
       if (limitRefusal != null) {
         refusal = limitRefusal;

@@ -19,9 +19,9 @@ import io.puffinwal.protocol.message.StoreCursorsResponse;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.replica.AdmissionPolicy;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
-import io.puffinwal.server.replica.ReplicaLimit;
 import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
@@ -50,7 +50,7 @@ public final class RegistryService {
   private final ClusterStateStore cluster;
   private final RandomGenerator random;
   private final ReplicaTable table;
-  private final ReplicaLimit limit;
+  private final AdmissionPolicy admission;
   private final Supplier<AccessPolicy> accessPolicy;
   private int pendingCount;
 
@@ -58,7 +58,7 @@ public final class RegistryService {
     cluster = context.cluster();
     random = context.loop().getRandom();
     table = context.table();
-    limit = table.getLimit();
+    admission = table.getAdmissionPolicy();
     this.accessPolicy = accessPolicy;
   }
 
@@ -252,7 +252,7 @@ public final class RegistryService {
                 "Too many consumers: consumerCount=%d limitBytes=%d. Drop the obsolete ones."
                     .formatted(registry.registrations().size(), MAX_REGISTRY_BYTES));
       }
-      String limitRefusal = limit.findConsumerRefusal();
+      String limitRefusal = admission.findConsumerRefusal();
       if (refusal == null && limitRefusal != null) {
         refusal = new Failure(Failure.Code.INVALID_REQUEST, limitRefusal);
       }

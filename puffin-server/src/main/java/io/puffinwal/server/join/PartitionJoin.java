@@ -271,7 +271,7 @@ final class PartitionJoin {
 
     /** Returns why this node must not add the replicas of the range that it lacks, or null. */
     private @Nullable String findHeapRefusal() {
-      String refusal = table.getLimit().findCopyRefusal();
+      String refusal = table.getAdmissionPolicy().findCopyRefusal();
       return refusal != null && completeSources.stream().anyMatch(this::addsTooManyReplicas)
           ? refusal
           : null;

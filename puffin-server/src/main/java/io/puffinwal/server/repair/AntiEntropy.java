@@ -192,7 +192,9 @@ final class AntiEntropy {
       var droppedCursors = new DroppedCursors(state, state.consumers().droppedIds());
       for (ReplicaSummary peer : request.replicas()) {
         Replica replica = table.findReplica(peer.id());
-        if (replica == null && !peer.state().isDeleted() && table.getLimit().refusesCopies()) {
+        if (replica == null
+            && !peer.state().isDeleted()
+            && !table.getAdmissionPolicy().admitsCopy()) {
           isHeapFull = true;
         } else if (replica == null && peer.id().isMetadataLog()) {
           table.loadState(peer.id(), () -> applyPeerMetadataLog(partition, peer, droppedCursors));
@@ -210,7 +212,7 @@ final class AntiEntropy {
       }
     }
     if (isHeapFull) {
-      table.getLimit().logCopyRefusal();
+      table.getAdmissionPolicy().logCopyRefusal();
     }
     Result result = isHeapFull ? Result.FULL : Result.OK;
     SynchronizeResponse response =

@@ -15,6 +15,7 @@ import io.puffinwal.runtime.AsyncSemaphore.Permit;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.server.replica.AdmissionPolicy.Source;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
@@ -52,7 +53,7 @@ final class Backfiller {
   /** The partitions to copy in order, with the number of replicas left in the pass over each. */
   private final SequencedMap<Partition, Integer> remainingCounts = new LinkedHashMap<>();
 
-  /** Those whose records may lack a quorum of copies. Only these may fill the node. */
+  /** Those whose records may lack a quorum of copies. */
   private final Set<Partition> urgentPartitions = new HashSet<>();
 
   /** Copies between two reads. They go before new ones. */
@@ -257,9 +258,12 @@ final class Backfiller {
     }
 
     private boolean hasSpace() {
-      return !context.store().isFull()
-          && (urgentPartitions.contains(replica.getPartition())
-              || !context.store().getStatistics().isNearlyFull());
+      Source source =
+          urgentPartitions.contains(replica.getPartition()) ? Source.URGENT_REPAIR : Source.REPAIR;
+      return !table
+          .getAdmissionPolicy()
+          .decideRecords(source, replica.getId(), replica)
+          .isRefused();
     }
 
     private boolean isActive() {

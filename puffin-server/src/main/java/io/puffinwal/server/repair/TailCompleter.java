@@ -18,6 +18,7 @@ import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.replica.Admission;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.PartitionDigests;
@@ -232,7 +233,7 @@ final class TailCompleter {
       completeTail(replica, /* isOptional= */ !replica.isObserved());
       scheduleSpaceCheck(replica);
     } else {
-      table.setQuorumFull(replica, false, 0);
+      table.setQuorumCause(replica, null);
     }
   }
 
@@ -287,12 +288,12 @@ final class TailCompleter {
      */
     private int acceptingZoneMask;
 
-    private boolean hasFullPeer;
+    /** Not null if a peer is full. */
+    private Admission.@Nullable Cause peerCause;
 
     /** Whether a full peer stores the tail, so that the writer learns of its commit. */
     private boolean isStoredByFullPeer;
 
-    private long peerLimitBytes;
     private long maxPromise;
     private boolean isRetryable;
     private boolean isFinished;
@@ -424,9 +425,10 @@ final class TailCompleter {
     private void recordSpace(int zoneIndex, AppendResponse response) {
       if (response.isFull()) {
         acceptingZoneMask &= ~(1 << zoneIndex);
-        hasFullPeer = true;
         isStoredByFullPeer |= response.result() == Result.OK;
-        peerLimitBytes = Math.max(peerLimitBytes, response.exceededLimitBytes());
+        if (peerCause == null || !peerCause.isConfigured()) {
+          peerCause = Admission.Cause.ofFullPeer(response);
+        }
       } else if (response.result() == Result.OK) {
         acceptingZoneMask |= 1 << zoneIndex;
       }
@@ -435,9 +437,9 @@ final class TailCompleter {
     private void updateQuorumFull() {
       if (!replica.isRemoved()) {
         boolean isQuorumFull =
-            (replica.isQuorumFull() ? hasFullPeer : isStoredByFullPeer)
+            (replica.isQuorumFull() ? peerCause != null : isStoredByFullPeer)
                 && Integer.bitCount(acceptingZoneMask) < partition.getMembership().getQuorumSize();
-        table.setQuorumFull(replica, isQuorumFull, peerLimitBytes);
+        table.setQuorumCause(replica, isQuorumFull ? peerCause : null);
         scheduleSpaceCheck(replica);
       }
     }

@@ -233,6 +233,6 @@ final class TombstoneCollector {
    */
   private boolean mayRemove(Partition partition, long round) {
     return antiEntropy.areVotersSynchronized(partition, round)
-        || (partition.isJoinTarget() && table.getLimit().refusesCopies());
+        || (partition.isJoinTarget() && !table.getAdmissionPolicy().admitsCopy());
   }
 }

@@ -96,7 +96,8 @@ public final class DeletedLogEvictor {
       candidateIds.addAll(batchIds);
       batchIds.clear();
       startBatchIfFull();
-    } else if (context.store().isFull() || deletedLogs.getUnreadablePages().contains(page)) {
+    } else if (!context.table().getAdmissionPolicy().admitsCleanup()
+        || deletedLogs.getUnreadablePages().contains(page)) {
       scheduleEviction(false);
     } else if (page == null || deletedLogs.isLoaded(page)) {
       evictIntoPage(page);

@@ -13,7 +13,6 @@ import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
-import io.puffinwal.storage.LogStore;
 import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ final class FrameService {
 
   private final NodeContext context;
   private final ReplicaTable table;
-  private final LogStore store;
+  private final AdmissionPolicy policy;
   private final LiveLogs logs;
   private final EntryExecutor requests;
   private final InboundStreamTable streams;
@@ -49,8 +48,8 @@ final class FrameService {
     this.context = context;
     this.requests = requests;
     table = context.table();
-    store = context.store();
-    logs = store.getLiveLogs();
+    policy = table.getAdmissionPolicy();
+    logs = context.store().getLiveLogs();
     streams = new InboundStreamTable(context);
     verifier = new DuplicateVerifier(context);
   }
@@ -104,17 +103,20 @@ final class FrameService {
       ResolvedFrame resolved,
       Result admission,
       FrameAcknowledger.PendingAck ack) {
-    boolean isLive = admission == Result.OK && !store.isFull();
+    boolean isLive = admission == Result.OK && policy.admitsLivePath();
 
     int intactEnd = -1;
-
+    int liveEnd = -1;
     for (int entry = 0; entry < frame.getEntryCount(); entry++) {
       if (entry > intactEnd) {
         intactEnd = resolved.verifyRecords(frame, entry);
       }
-      if (isLive && entry < intactEnd) {
+      if (isLive && entry > liveEnd) {
+        liveEnd = findLiveEnd(frame, entry, intactEnd);
+      }
+      if (entry < liveEnd) {
         int storedEnd =
-            logs.appendEntries(frame, resolved.getHandles(), entry, intactEnd, committedCounts);
+            logs.appendEntries(frame, resolved.getHandles(), entry, liveEnd, committedCounts);
         resolved.recordAppends(frame, entry, storedEnd, committedCounts, context.metrics());
         if (resolved.hasSubscribers() && hasSpaceForPushes()) {
           resolved.copyRecords(frame, entry, storedEnd);
@@ -133,6 +135,15 @@ final class FrameService {
     }
   }
 
+  /** Returns the first of the entries [startEntry, endEntry) that needs the general rules. */
+  private static int findLiveEnd(AppendFrame frame, int startEntry, int endEntry) {
+    int entry = startEntry;
+    while (entry < endEntry && !frame.mayEndInsideBatch(entry)) {
+      entry++;
+    }
+    return entry;
+  }
+
   private void executeEntry(
       Session session,
       AppendFrame frame,
@@ -144,7 +155,7 @@ final class FrameService {
     RecordBatch duplicates =
         replica == null ? null : DuplicateVerifier.findDuplicates(frame, entry, replica);
     // A full node creates no replica for a binding.
-    boolean isFull = replica == null && admission == Result.OK && table.refusesSegments();
+    boolean isFull = replica == null && admission == Result.OK && !policy.admitsSegment();
     // An entry whose duplicates cannot be compared is refused like a corrupt one.
     boolean isVerifiable =
         replica == null || duplicates == null || verifier.canVerify(replica, duplicates);

@@ -6,22 +6,15 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.message.Failure;
-import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.message.QuorumLogRequest;
-import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.server.session.SessionLimits;
-import io.puffinwal.storage.LogStore;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the replicas within the heap. As their usage grows, it refuses in this order:
+ * Measures the heap of the replicas. As it grows, the {@link AdmissionPolicy} refuses in this
+ * order:
  *
  * <ol>
  *   <li>at 3/4 of the limit, the first record of a segment whose log has many others on this node;
@@ -47,18 +40,8 @@ public final class ReplicaLimit {
   /** The heap that a replica needs without its metadata entry. */
   public static final int HEAP_BYTES_PER_REPLICA = 768;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLimit.class);
-
-  private static final String COPY_PROBLEM =
-      "Joins and repair wait, because they would add too many replicas";
-
   /** A log that is truncated as it is written has fewer segments. */
   private static final int LONG_LOG_SEGMENT_COUNT = 16;
-
-  /**
-   * The state of fewer replicas fits in the files that the smallest node keeps for state changes.
-   */
-  private static final int MIN_DISK_LIMITED_REPLICA_COUNT = 1024;
 
   /** The cursors' own budget, as a fraction of the limit and in addition to it. */
   private static final double CURSOR_BUDGET_RATIO = 1.0 / 2;
@@ -76,13 +59,11 @@ public final class ReplicaLimit {
   private static final double RELAY_MARGIN_RATIO = 1.0 / 16;
 
   private final ReplicaTable table;
-  private final LogStore store;
   private final long maxReplicaCount;
   private final SessionLimits limits;
   private final double takeoverLimitRatio;
   private final long cursorBudgetBytes;
   private final Map<LogName, Integer> segmentCountsByName = new HashMap<>();
-  private final Map<String, Long> warnedGenerationsByProblem = new HashMap<>();
 
   /** The segments that have promised a recovery epoch, until their tombstones expire. */
   private final Set<QuorumLogId> recoveredIds = new ObjectOpenHashSet<>();
@@ -91,10 +72,9 @@ public final class ReplicaLimit {
   private long cursorBytes;
   private long heldSegmentCount;
 
-  ReplicaLimit(ReplicaTable table, LogStore store, SessionLimits limits) {
+  ReplicaLimit(ReplicaTable table, SessionLimits limits) {
     this.limits = limits;
     this.table = table;
-    this.store = store;
     maxReplicaCount = limits.maxReplicaCount();
     takeoverLimitRatio = 1 + (double) limits.takeoverReserveCount() / maxReplicaCount;
     cursorBudgetBytes = (long) (CURSOR_BUDGET_RATIO * maxReplicaCount * HEAP_BYTES_PER_REPLICA);
@@ -163,37 +143,23 @@ public final class ReplicaLimit {
     return cursorBytes > 0;
   }
 
-  /** Returns why no consumer may register, or null. */
-  public @Nullable String findConsumerRefusal() {
-    boolean isRefused = cursorBytes >= cursorBudgetBytes / 2 && getUsedRatio() >= 3.0 / 4;
-    return isRefused ? describeLimit("Too many consumers") : null;
+  boolean refusesConsumers() {
+    return cursorBytes >= cursorBudgetBytes / 2 && getUsedRatio() >= 3.0 / 4;
   }
 
-  /** Returns why no log may get a further cursor, or null. */
-  public @Nullable String findCursorRefusal() {
-    boolean isRefused =
-        cursorBytes >= cursorBudgetBytes
-            && (getUsedRatio() >= 7.0 / 8 + (double) heldSegmentCount / maxReplicaCount
-                || exceedsReserves(MAX_CURSOR_USED_RATIO));
-    return isRefused ? describeLimit("Too many cursors") : null;
+  boolean refusesCursors() {
+    return cursorBytes >= cursorBudgetBytes
+        && (getUsedRatio() >= 7.0 / 8 + (double) heldSegmentCount / maxReplicaCount
+            || exceedsReserves(MAX_CURSOR_USED_RATIO));
   }
 
-  /** Returns true if neither a join nor repair may add a replica. */
-  public boolean refusesCopies() {
+  boolean refusesCopies() {
     return (long) table.getReplicaCount() * HEAP_BYTES_PER_REPLICA + entryBytes + cursorBytes
         >= limits.maxReplicaBytes();
   }
 
-  /** Returns the cause of {@link #refusesCopies}, or null. */
-  public @Nullable String findCopyRefusal() {
-    return refusesCopies() ? describeLimit(COPY_PROBLEM) : null;
-  }
-
-  /** Logs the cause of {@link #refusesCopies}, at most once per tombstone generation. */
-  public void logCopyRefusal() {
-    if (tryStartWarning(COPY_PROBLEM)) {
-      LOGGER.warn(describeLimit(COPY_PROBLEM));
-    }
+  boolean refusesLogs() {
+    return getUsedRatio() >= 1;
   }
 
   boolean refusesSegments() {
@@ -220,51 +186,10 @@ public final class ReplicaLimit {
       return false;
     }
     int otherCount = segmentCountsByName.getOrDefault(id.name(), 0) - countSegment(id, state);
-    boolean isRefused =
-        otherCount >= (getUsedRatio() < 1 + marginRatio ? LONG_LOG_SEGMENT_COUNT : 1);
-    String problem = "Refusing appends to logs with too many segments";
-    if (isRefused && tryStartWarning(problem)) {
-      LOGGER.warn(describeLimit(problem));
-    }
-    return isRefused;
+    return otherCount >= (getUsedRatio() < 1 + marginRatio ? LONG_LOG_SEGMENT_COUNT : 1);
   }
 
-  /** The admission check of every request that may create a replica. */
-  public @Nullable Failure findRefusal(Message request) {
-    QuorumLogId id = ((QuorumLogRequest) request).id();
-    boolean isNewLog = request instanceof Seal && id.isMetadataLog();
-    boolean isHeapFull = isNewLog ? getUsedRatio() >= 1 : !id.isMetadataLog() && refusesSegments();
-    boolean isDiskFull =
-        isNewLog
-            && table.getReplicaCount() >= MIN_DISK_LIMITED_REPLICA_COUNT
-            && store.isReserveExhausted();
-    if (!(isHeapFull || isDiskFull) || table.findReplica(id) != null) {
-      return null;
-    }
-    String heapProblem = isNewLog ? "Too many logs" : "Too many segments";
-    String problem = isHeapFull ? heapProblem : "No space for a new log";
-    String description =
-        isHeapFull
-            ? describeLimit(problem)
-            : "%s: capacityBytes=%d. Truncate logs or add nodes."
-                .formatted(problem, store.getStatistics().capacityBytes());
-    if (tryStartWarning(problem)) {
-      LOGGER.warn(description);
-    }
-    return Failure.ofUnavailable(description);
-  }
-
-  /**
-   * Returns true once per {@code problem} and tombstone generation. Every waiting log repeats its
-   * request, and a warning for each would delay the work that frees replicas.
-   */
-  private boolean tryStartWarning(String problem) {
-    long generation = table.getTombstoneGeneration();
-    Long previousGeneration = warnedGenerationsByProblem.put(problem, generation);
-    return previousGeneration == null || previousGeneration != generation;
-  }
-
-  private String describeLimit(String problem) {
+  String describeLimit(String problem) {
     return "%s for the node's heap: replicaCount=%d entryBytes=%d cursorBytes=%d limit=%d. Truncate or delete logs, drop abandoned consumers, or raise -Xmx."
         .formatted(problem, table.getReplicaCount(), entryBytes, cursorBytes, maxReplicaCount);
   }

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.AppendResponse;
@@ -17,13 +18,15 @@ import io.puffinwal.protocol.message.Relay;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Trim;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.replica.AdmissionPolicy.Source;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
-import io.puffinwal.storage.LogStore;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,22 +38,22 @@ public final class ReplicaService {
 
   private final EventLoop loop;
   private final ReplicaTable table;
-  private final LogStore store;
   private final DurabilityQueue durability;
   private final NodeMetrics metrics;
   private final int partitionCount;
   private final FrameService frames;
   private final TailFetcher tailFetcher;
-  private final RelayLimit relayLimit;
+  private final AdmissionPolicy policy;
+  private final NodePool peers;
 
   public ReplicaService(NodeContext context) {
     table = context.table();
-    store = context.store();
     durability = context.durability();
     metrics = context.metrics();
     loop = context.loop();
     tailFetcher = new TailFetcher(context);
-    relayLimit = new RelayLimit(context);
+    policy = table.getAdmissionPolicy();
+    peers = context.peers();
     partitionCount = table.getPartitions().size();
     frames = new FrameService(context, this::executeEntry);
   }
@@ -72,7 +75,12 @@ public final class ReplicaService {
 
   private void handleAppend(Session session, long requestId, Append append) {
     Result admission = table.checkAdmission(append.id(), append.confirmedTombstoneGeneration());
-    respondToAppend(session, requestId, append, admission, isFromWriter(append));
+    respondToAppend(
+        session,
+        requestId,
+        append,
+        admission,
+        isFromWriter(append) ? Source.LIVE : Source.RECOVERY);
   }
 
   /** Returns true if the append extends a segment in the epoch that created it. */
@@ -86,10 +94,9 @@ public final class ReplicaService {
     try {
       if (replica != null) {
         Append append = frame.expandEntry(entry, replica.getId());
-        AppendResponse response =
-            executeAppend(session, replica, append, admission, /* isLive= */ true);
+        AppendResponse response = executeAppend(session, replica, append, admission, Source.LIVE);
         if (response.result() == Result.FULL) {
-          relayLimit.recordWriterRefusal(replica, append.commit().end());
+          policy.recordWriterRefusal(replica, append.commit().end());
         }
         return response.result() == Result.OK ? null : response;
       }
@@ -108,14 +115,13 @@ public final class ReplicaService {
     table.raiseTombstoneGeneration(relay.tombstoneGeneration());
     QuorumLogId id = relay.append().id();
     Replica replica = table.findReplica(id);
-    boolean isHeapFull = replica == null && !id.isMetadataLog() && table.getLimit().refusesCopies();
-    boolean isNeeded = !relay.isOptional() || (replica != null && replica.isObserved());
+    boolean isHeapFull = replica == null && !id.isMetadataLog() && !policy.admitsCopy();
     appendTail(
         session,
         requestId,
         relay.append(),
         relay.nodeId(),
-        isFromWriter(relay.append()) && (!isNeeded || relayLimit.isExceeded(relay, replica)),
+        classifyRelay(relay, replica),
         () -> {
           Result admission =
               relay.tombstoneGeneration() < table.getTombstoneGeneration()
@@ -123,6 +129,34 @@ public final class ReplicaService {
                   : table.checkAdmission(id, relay.tombstoneGeneration());
           return admission == Result.OK && isHeapFull ? Result.FULL : admission;
         });
+  }
+
+  /** R7: only a relay for which a reader waits may use the reserve. */
+  private Source classifyRelay(Relay relay, @Nullable Replica replica) {
+    if (!isFromWriter(relay.append())) {
+      return Source.RECOVERY;
+    }
+    boolean isNeeded = !relay.isOptional() || (replica != null && replica.isObserved());
+    return isNeeded
+            && policy.admitsRelay(relay.append().id(), replica, () -> hasQuorumWithoutSender(relay))
+        ? Source.RELAY
+        : Source.LIVE;
+  }
+
+  private boolean hasQuorumWithoutSender(Relay relay) {
+    Membership membership = table.getPartition(relay.append().id().partition()).getMembership();
+    int zoneMask =
+        membership.selectZones(
+            member ->
+                member.isVoter()
+                    && !member.nodeId().equals(relay.nodeId())
+                    && isResponsive(member.nodeId()));
+    return Integer.bitCount(zoneMask) >= membership.getQuorumSize();
+  }
+
+  private boolean isResponsive(String nodeId) {
+    return nodeId.equals(table.getNodeId())
+        || peers.getChannel(nodeId, TrafficClass.CONTROL).isResponsive();
   }
 
   private void handleFetchTail(Session session, long requestId, FetchTail request) {
@@ -133,7 +167,7 @@ public final class ReplicaService {
         requestId,
         marker,
         request.holderNodeId(),
-        /* isLive= */ false,
+        isFromWriter(marker) ? Source.RELAY : Source.RECOVERY,
         () -> table.checkAdmission(marker.id(), marker.confirmedTombstoneGeneration()));
   }
 
@@ -146,7 +180,7 @@ public final class ReplicaService {
       long requestId,
       Append append,
       String holderNodeId,
-      boolean isLive,
+      Source source,
       Supplier<Result> admission) {
     Result result = admission.get();
     AppendResponse response =
@@ -155,12 +189,11 @@ public final class ReplicaService {
             result == Result.OK ? table.findReplica(append.id()) : null,
             append,
             result,
-            isLive);
+            source);
     Replica replica = table.findReplica(append.id());
     if (response.result() != Result.GAP
         || append.records().count() > 0
-        || (isLive
-            && refusesLiveRecords(append.id(), replica, ReplicaTable.getStateOrEmpty(replica)))) {
+        || (source == Source.LIVE && response.isFull())) {
       durability.respondWhenDurable(replica, session, requestId, response);
       return;
     }
@@ -172,15 +205,15 @@ public final class ReplicaService {
           scope,
           fetched -> {
             scope.close();
-            respondToAppend(session, requestId, fetched, admission.get(), isLive);
+            respondToAppend(session, requestId, fetched, admission.get(), source);
           });
     }
   }
 
   private void respondToAppend(
-      Session session, long requestId, Append append, Result admission, boolean isLive) {
+      Session session, long requestId, Append append, Result admission, Source source) {
     Replica replica = admission == Result.OK ? table.findReplica(append.id()) : null;
-    AppendResponse response = executeAppend(session, replica, append, admission, isLive);
+    AppendResponse response = executeAppend(session, replica, append, admission, source);
     if (replica == null && admission == Result.OK) {
       // The append may have created it.
       replica = table.findReplica(append.id());
@@ -189,16 +222,11 @@ public final class ReplicaService {
   }
 
   /**
-   * A full node and a log at its limit refuse only live records. Archives, recovered tails and
-   * tails for which a reader waits use the node's reserve, while it lasts. Stored records are
-   * always acknowledged, because the writer can truncate only what it knows to be committed.
+   * The {@link AdmissionPolicy} refuses only new records. Stored ones are always acknowledged,
+   * because the writer can truncate only what it knows to be committed.
    */
   private AppendResponse executeAppend(
-      Session session,
-      @Nullable Replica existing,
-      Append append,
-      Result admission,
-      boolean isLive) {
+      Session session, @Nullable Replica existing, Append append, Result admission, Source source) {
     QuorumLogId id = append.id();
     Partition partition = table.getPartition(id.partition());
     if (admission != Result.OK) {
@@ -224,18 +252,17 @@ public final class ReplicaService {
     ReplicaState state = transition.state();
     RecordBatch records =
         result == Result.OK ? selectNewRecords(existing, append, previous, state) : NO_RECORDS;
-    boolean isFull = (isLive || isFromWriter(append)) && refusesLiveRecords(id, existing, previous);
-    long exceededLimitBytes = existing == null ? 0 : existing.getExceededLimitBytes();
-    long peerLimitBytes = existing == null ? 0 : existing.peerLimitBytes;
-    boolean isQuorumFull = existing != null && existing.isQuorumFull();
-    if (records.count() > 0 && (isLive ? isFull || isQuorumFull : store.isVolumeExhausted())) {
+    Admission decision = policy.decideRecords(source, id, existing);
+    Admission.Cause cause = decision.findCause();
+    boolean isFull = cause != null && cause.isFull();
+    if (records.count() > 0 && decision.isRefused()) {
       result = Result.FULL;
       state = ReplicaRules.applyCommit(id, previous, append.commit());
       records = NO_RECORDS;
     }
     Replica replica = table.store(id, existing, previous, state, records);
     if (replica != null) {
-      relayLimit.recordAppend(replica, isFull, records.getSizeBytes());
+      policy.recordAppend(replica, isFull, records.getSizeBytes());
     }
     ReplicaAudit.auditAppend(session, append, previous, state);
     metrics.recordAppend(records.count(), records.getSizeBytes());
@@ -247,17 +274,8 @@ public final class ReplicaService {
         state.promisedEpoch(),
         replica == null ? Position.ZERO : replica.getAcknowledged(state),
         replica != null && replica.isObserved(),
-        isFull ? exceededLimitBytes : isLive && result == Result.FULL ? peerLimitBytes : 0,
+        cause == null ? 0 : cause.limitBytes(),
         isFull);
-  }
-
-  private boolean refusesLiveRecords(
-      QuorumLogId id, @Nullable Replica replica, ReplicaState state) {
-    // A log can leave a full node only after its sent records are committed (R11).
-    boolean mayUseReserve = replica != null && replica.isDraining && !store.isReserveExhausted();
-    return (store.isFull() && !mayUseReserve)
-        || (replica != null && replica.getExceededLimitBytes() != 0)
-        || table.getLimit().refusesRecords(id, state);
   }
 
   private static RecordBatch selectNewRecords(

@@ -8,6 +8,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.Result;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.storage.LogStore;
@@ -52,6 +53,7 @@ public final class ReplicaTable {
   private final LogStore store;
   private final DeletedLogTable deletedLogs;
   private final ReplicaLimit limit;
+  private final AdmissionPolicy admission;
   private final String nodeId;
   private final int zoneIndex;
   private final List<Partition> partitions = new ArrayList<>();
@@ -71,8 +73,13 @@ public final class ReplicaTable {
   private long missingOrphanRecordCount;
 
   public ReplicaTable(
-      LogStore store, DeletedLogTable deletedLogs, ClusterState state, SessionLimits limits) {
-    limit = new ReplicaLimit(this, store, limits);
+      EventLoop loop,
+      LogStore store,
+      DeletedLogTable deletedLogs,
+      ClusterState state,
+      SessionLimits limits) {
+    limit = new ReplicaLimit(this, limits);
+    admission = new AdmissionPolicy(this, store, limit, loop::getNanoTime);
     this.deletedLogs = deletedLogs;
     this.store = store;
     nodeId = store.getNodeId();
@@ -180,7 +187,7 @@ public final class ReplicaTable {
   @Nullable Replica findOrCreateSegment(QuorumLogId id, long confirmedTombstoneGeneration) {
     Replica replica = findReplica(id);
     if (replica != null
-        || refusesSegments()
+        || !admission.admitsSegment()
         || checkAdmission(id, confirmedTombstoneGeneration) != Result.OK) {
       return replica;
     }
@@ -188,11 +195,8 @@ public final class ReplicaTable {
     return store(id, null, state, RecordBatch.createEmpty(0));
   }
 
-  /**
-   * Returns true if {@link #findOrCreateSegment} lacks the disk space or the heap for a replica.
-   */
-  boolean refusesSegments() {
-    return store.isFull() || limit.refusesSegments();
+  public AdmissionPolicy getAdmissionPolicy() {
+    return admission;
   }
 
   public ReplicaLimit getLimit() {
@@ -457,22 +461,18 @@ public final class ReplicaTable {
    * R7: makes {@code segment} refuse live records while every quorum includes a full peer. A relay
    * would otherwise commit each of them in that peer's reserve.
    *
-   * @param peerLimitBytes the limit on retained bytes that such a peer has named, or 0
+   * @param cause null if a quorum has space
    */
-  public void setQuorumFull(Replica segment, boolean isQuorumFull, long peerLimitBytes) {
-    segment.peerLimitBytes = isQuorumFull ? peerLimitBytes : 0;
-    if (isQuorumFull != segment.isQuorumFull) {
-      segment.isQuorumFull = isQuorumFull;
+  public void setQuorumCause(Replica segment, Admission.@Nullable Cause cause) {
+    if (!Objects.equals(cause, segment.quorumCause)) {
+      segment.quorumCause = cause;
       updateLivePath(segment);
     }
   }
 
   /** The live path checks no limit, so it is suspended for a segment that has reached one. */
   void updateLivePath(Replica segment) {
-    boolean isSuspended =
-        segment.exceededLimitBytes != 0
-            || segment.isQuorumFull
-            || limit.refusesRecords(segment.getId(), segment.getState());
+    boolean isSuspended = !admission.admitsLivePath(segment);
     if (isSuspended != segment.isLivePathSuspended) {
       segment.isLivePathSuspended = isSuspended;
       store.setLivePathSuspended(segment.getLog(), isSuspended);

@@ -41,6 +41,7 @@ final class RequestValidator {
     check(records.getEndIndex() <= Limits.MAX_RECORD_COUNT, "index is too large", append);
     validateTruncation(append, append.getPosition());
     check(records.isIntact(id), "record checksum mismatch", append);
+    check(!records.endsInsideBatch(id), "the last record does not end its batch", append);
   }
 
   static void validateCommit(QuorumLogRequest request, ReplicaState state, Position commit) {

@@ -55,6 +55,15 @@ class RepairScenarioTest extends Scenario {
 
   @RepeatedTest(2)
   void repairLeavesSpaceForAppendsAndContinuesOnceThereIsMore() {
+    repairOntoSmallVolume(() -> {});
+  }
+
+  @RepeatedTest(2)
+  void repairOfRecordsWithOneCopyLeavesSpaceForAppends() {
+    repairOntoSmallVolume(() -> getVoter(ZONE_C).crash());
+  }
+
+  private void repairOntoSmallVolume(Runnable afterJoin) {
     startCluster(
         createSettings(1).withStore(StoreSettings.createDefault(32 << 20).withFileBytes(64 << 10)));
     SimulatedWriter writer = openWriter();
@@ -68,6 +77,8 @@ class RepairScenarioTest extends Scenario {
     node.getDisk().setVolumeBytes(16 << 20);
 
     node.start();
+    runMillis(10_000);
+    afterJoin.run();
     runMillis(20_000);
 
     assertThat(node.getStore().getStatistics().liveBytes()).isGreaterThan(10 << 20);

@@ -8,9 +8,11 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.RecordTrailer;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.Release;
+import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.Failure;
@@ -22,9 +24,11 @@ import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.replica.NodeMetrics;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +114,35 @@ class FrameServiceTest {
     assertAck(writer, 2, 3);
     assertThat(getState(FIRST_ID).position().end()).isEqualTo(1);
     assertThat(getState(SECOND_ID).position().end()).isEqualTo(4);
+  }
+
+  @Test
+  void refusesAnEntryThatEndsInsideABatch() {
+    QuorumLogId id =
+        new QuorumLogId(LogName.of("batches"), 0, 1, QuorumLogId.FIRST_TIMESTAMPED_ORDINAL);
+    writer.sendRequest(
+        0,
+        new BindSlots(
+            STREAM_ID, 0, List.of(new BindSlots.Binding(2, id, ANY_TOMBSTONE_GENERATION))));
+    sendFrame(writer, 1, new Entry(2, 0, createBatchOfTwo(id, 0, 2)));
+    assertAck(writer, 0, 2);
+
+    sendFrame(writer, 2, new Entry(2, 0, createBatchOfTwo(id, 2, 1)), createEntry(1, 1));
+
+    assertAck(writer, 0, 3, Result.GAP);
+    assertThat(getState(id).position().end()).isEqualTo(2);
+    assertThat(getState(SECOND_ID).position().end()).isEqualTo(2);
+    writer.sendRequest(
+        2, new Append(id, 1, Position.ZERO, ANY_TOMBSTONE_GENERATION, createBatchOfTwo(id, 2, 1)));
+    assertThat(((Failure) writer.getLastResponse()).description())
+        .contains("does not end its batch");
+  }
+
+  @Test
+  void acceptsAPayloadThatResemblesATrailerInASegmentWithoutTimestamps() {
+    sendFrame(writer, 1, new Entry(0, 0, createBatchOfTwo(FIRST_ID, 1, 1)));
+
+    assertAck(writer, 0, 2);
   }
 
   @Test
@@ -452,6 +485,20 @@ class FrameServiceTest {
 
   private static Entry createTruncation(int slot, long index) {
     return new Entry(slot, index, RecordBatch.createEmpty(index));
+  }
+
+  /** Returns the first {@code recordCount} records of an atomic batch of two. */
+  private static RecordBatch createBatchOfTwo(QuorumLogId id, long firstIndex, int recordCount) {
+    List<byte[]> payloads =
+        IntStream.range(0, recordCount)
+            .mapToObj(
+                batchIndex ->
+                    ByteBuffer.allocate(RecordTrailer.MAX_BYTES)
+                        .putInt(RecordTrailer.encodeBatchFields(batchIndex, 2))
+                        .putLong(RecordTrailer.encodeBatchTimestamp(1))
+                        .array())
+            .toList();
+    return RecordBatch.create(id, firstIndex, payloads);
   }
 
   private static RecordBatch createRecord(QuorumLogId id, long index) {
