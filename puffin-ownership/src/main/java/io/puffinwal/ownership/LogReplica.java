@@ -1,10 +1,8 @@
 package io.puffinwal.ownership;
 
 import io.puffinwal.client.LogRecord;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.ReadPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -16,6 +14,13 @@ final class LogReplica<S extends LogState> {
 
   private final S state;
   private long nextSequence;
+
+  /** That of the loaded snapshot. A tail that starts there cannot verify it. */
+  private ReadPosition loadedPosition = ReadPosition.ofSequence(0);
+
+  /** The position after the last page. */
+  private ReadPosition readPosition = ReadPosition.ofSequence(0);
+
   private long snapshotEndSequence;
   private int snapshotBytes;
   private long appliedRecordCount;
@@ -49,25 +54,31 @@ final class LogReplica<S extends LogState> {
 
   void loadSnapshot(Snapshot snapshot) {
     try {
-      state.loadSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.state())));
+      state.loadSnapshot(snapshot.openState());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     nextSequence = snapshot.endSequence();
     snapshotEndSequence = nextSequence;
-    snapshotBytes = snapshot.state().length;
+    snapshotBytes = snapshot.content().length;
+    loadedPosition = snapshot.getPosition();
   }
 
-  Snapshot createSnapshot() throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    state.writeSnapshot(new DataOutputStream(bytes));
+  /** Returns true if the open of {@code writer} has settled every record of this state. */
+  boolean isSettledBy(LogWriter writer) {
+    return writer.containsPosition(loadedPosition) && writer.containsPosition(readPosition);
+  }
+
+  Snapshot createSnapshot(LogWriter writer) throws IOException {
+    Snapshot snapshot = Snapshot.create(writer.getPosition(nextSequence), state);
     snapshotEndSequence = nextSequence;
-    snapshotBytes = bytes.size();
-    return new Snapshot(nextSequence, bytes.toByteArray());
+    snapshotBytes = snapshot.content().length;
+    return snapshot;
   }
 
   void applyPage(List<LogRecord> page) {
     page.forEach(record -> applyRecord(record.sequence(), record.payload()));
+    readPosition = page.get(page.size() - 1).getEndPosition();
   }
 
   void applyRecord(long sequence, byte[] payload) {

@@ -1,5 +1,7 @@
 package io.puffinwal.ownership;
 
+import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.io.IOException;
@@ -46,7 +48,7 @@ final class SnapshotScheduler<S extends LogState> {
 
   void start() {
     // The previous owner may have stopped between its snapshot and its truncation.
-    scheduleTruncation(savedEndSequence);
+    scheduleTruncation(savedEndSequence, TRUNCATION_DELAY_NANOS);
     checkThreshold();
   }
 
@@ -67,7 +69,7 @@ final class SnapshotScheduler<S extends LogState> {
   private void saveSnapshot() {
     Snapshot snapshot;
     try {
-      snapshot = replica.createSnapshot();
+      snapshot = replica.createSnapshot(writer);
     } catch (IOException | RuntimeException e) {
       handleFailure(e);
       return;
@@ -76,14 +78,23 @@ final class SnapshotScheduler<S extends LogState> {
     scope.handleResult(
         host.callStore(
             () -> host.settings.snapshotStore().saveSnapshot(writer.getName(), snapshot)),
-        saved -> {
-          host.snapshotCount.increment();
-          savedEndSequence = endSequence;
-          scheduleTruncation(endSequence);
-          stop();
-          allowNextSnapshot();
-        },
+        isStored -> finishSave(endSequence, isStored),
         this::handleFailure);
+  }
+
+  private void finishSave(long endSequence, boolean isStored) {
+    if (!isStored) {
+      handleFailure(
+          new IllegalStateException(
+              "A successor, or an owner whose records were lost, has saved a later snapshot: endSequence="
+                  + endSequence));
+      return;
+    }
+    host.snapshotCount.increment();
+    savedEndSequence = endSequence;
+    scheduleTruncation(endSequence, TRUNCATION_DELAY_NANOS);
+    stop();
+    allowNextSnapshot();
   }
 
   private void handleFailure(Throwable cause) {
@@ -99,19 +110,31 @@ final class SnapshotScheduler<S extends LogState> {
     checkThreshold();
   }
 
-  private void scheduleTruncation(long startSequence) {
+  private void scheduleTruncation(long startSequence, long delayNanos) {
     if (startSequence > writer.getStartSequence()) {
       scope.schedule(
-          TRUNCATION_DELAY_NANOS,
+          delayNanos,
           () ->
               scope.handleResult(
                   writer.truncateLog(startSequence),
                   truncated -> {},
-                  failure -> {
-                    if (startSequence == savedEndSequence) {
-                      scheduleTruncation(startSequence);
-                    }
-                  }));
+                  failure -> handleTruncationFailure(startSequence, failure)));
+    }
+  }
+
+  private void handleTruncationFailure(long startSequence, Throwable cause) {
+    // The worker handles the end of the ownership.
+    if (cause instanceof FencedException || cause instanceof ClosedException) {
+      return;
+    }
+    LOG.error(
+        "Cannot truncate a log after its snapshot: log={} startSequence={}",
+        writer.getName(),
+        startSequence,
+        cause);
+    host.snapshotFailureCount.increment();
+    if (startSequence == savedEndSequence) {
+      scheduleTruncation(startSequence, RETRY_DELAY_NANOS);
     }
   }
 }

@@ -128,7 +128,8 @@ public record MetadataEntry(
     return own.isKnown() && others.isKnown() && !own.equals(others);
   }
 
-  private Opening findOpening(long sequence) {
+  /** Like {@link #findEpoch}, for that epoch's opening. */
+  public Opening findOpening(long sequence) {
     return sequence >= epochStartSequence
         ? opening
         : history.ranges().stream()
@@ -197,7 +198,9 @@ public record MetadataEntry(
     var boundary =
         new HistoryBoundary(
             historyNumber, epoch, epochStartSequence, previous.epoch, previous.epochStartSequence);
-    return withBoundaries(Stream.concat(boundaries.stream(), Stream.of(boundary)).toList());
+    // R30: the entry that announced the batches of the previous open segment may be lost.
+    return withBoundaries(Stream.concat(boundaries.stream(), Stream.of(boundary)).toList())
+        .withHasBatches(hasBatches || epochStartSequence > previous.getKnownEndSequence());
   }
 
   /** Returns the history number of this entry's epoch. */

@@ -6,6 +6,7 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.QueueFullException;
+import io.puffinwal.client.ReadPosition;
 import io.puffinwal.client.RecordIterator;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
@@ -142,6 +143,16 @@ final class QueuedWriter implements LogWriter {
   @Override
   public long getSettledEndSequence() {
     return writer.getSettledEndSequence();
+  }
+
+  @Override
+  public boolean containsPosition(ReadPosition position) {
+    return writer.containsPosition(position);
+  }
+
+  @Override
+  public ReadPosition getPosition(long endSequence) {
+    return writer.getPosition(endSequence);
   }
 
   @Override

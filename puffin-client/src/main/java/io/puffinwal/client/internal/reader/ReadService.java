@@ -438,6 +438,7 @@ public final class ReadService {
   public List<LogRecord> convertRecords(
       LogName name, MetadataEntry entry, Segment segment, RecordBatch batch) {
     long historyNumber = entry.findHistoryNumber(segment.startSequence());
+    long openTimeMillis = entry.findOpening(segment.startSequence()).timeMillis();
     List<LogRecord> records = new ArrayList<>(batch.count());
     batch.copyRecords(
         segment.getId(name).getTimestampBytes(),
@@ -450,7 +451,8 @@ public final class ReadService {
                     timestampMillis,
                     historyNumber,
                     batchIndex,
-                    batchSize)));
+                    batchSize,
+                    openTimeMillis)));
     cluster.getCounters().add(Counters.Name.READ_RECORDS, records.size());
     return Collections.unmodifiableList(records);
   }

@@ -434,7 +434,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     if (view != null && entry.epoch() < latestEntry.epoch()) {
       return false;
     }
-    if (isRecordLost(entry)) {
+    if (isRecordLost(entry, position)) {
       // A consumer decides itself whether it fails, when it starts the next stream.
       fail(
           retainedSubscriber != null
@@ -456,9 +456,12 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     return false;
   }
 
-  /** Thread-safe. An entry of the position's own history number may merely be older. */
+  /** Thread-safe. {@code entry} is the first of its epoch, and may precede the position's. */
   private void checkLoss(MetadataEntry entry) {
-    if (position.historyNumber() < entry.getHistoryNumber() && isRecordLost(entry)) {
+    LogPosition current = position;
+    boolean isEntryLater =
+        current.historyNumber() < entry.getHistoryNumber() || current.epoch() <= entry.epoch();
+    if (isEntryLater && isRecordLost(entry, current)) {
       throw createLossFailure();
     }
   }
@@ -466,8 +469,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   /**
    * The histories of a fork can grant one epoch under the same number. Consumers are then reset.
    */
-  private boolean isRecordLost(MetadataEntry entry) {
-    LogPosition current = position;
+  private boolean isRecordLost(MetadataEntry entry, LogPosition current) {
     return !entry.containsPosition(current)
         || entry.hasOtherOpening(latestEntry, current.sequence() - 1);
   }
