@@ -156,6 +156,14 @@ final class CommandRunner {
     return createBuilder(commandLine).start();
   }
 
+  /** Starts a command that writes its stdout to {@code stdoutFile}. */
+  Process startCommand(String commandLine, Path stdoutFile) throws IOException {
+    return createBuilder(commandLine)
+        .redirectOutput(stdoutFile.toFile())
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
+  }
+
   /** Starts a command that writes all its output to {@code logFile}. */
   Process startServer(String commandLine, Path logFile) throws IOException {
     return createBuilder(commandLine)

@@ -3,7 +3,7 @@ package io.puffinwal.client;
 import java.util.List;
 
 /** One or more consecutive records of one log. */
-public record LogPage(String logName, List<LogRecord> records) {
+public record LogPage(String logName, List<LogRecord> records) implements ConsumerEvent {
   /**
    * Copies {@code records}, and throws {@link IllegalArgumentException} if {@code records} is
    * empty.
@@ -13,6 +13,11 @@ public record LogPage(String logName, List<LogRecord> records) {
     if (records.isEmpty()) {
       throw new IllegalArgumentException("records must not be empty: logName=" + logName);
     }
+  }
+
+  @Override
+  public int getSlot() {
+    return EventConsumer.computeSlot(logName);
   }
 
   /** Returns the sequence after the last record. */

@@ -169,6 +169,19 @@ public interface PuffinClient extends AutoCloseable {
    */
   CompletableFuture<LogConsumer> openConsumer(String name, String logPrefix);
 
+  /**
+   * Like {@link #openConsumer}, for an instance that reads only the slots that it is assigned, and
+   * can report the changes of their logs. Both kinds of instance share a name's registration.
+   *
+   * @return the consumer; also fails with {@link RequestRefusedException} if {@code options} need a
+   *     higher feature level
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default CompletableFuture<EventConsumer> openEventConsumer(
+      String name, String logPrefix, ConsumerOptions options) {
+    throw createUnsupportedException("openEventConsumer");
+  }
+
   /** Returns the registered consumers, sorted by name. */
   CompletableFuture<List<ConsumerInfo>> listConsumers();
 

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class OwnerGroupBuilder<S extends LogState> {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerGroupBuilder.class);
-  private static final Duration MIN_TIMEOUT = Duration.ofMillis(100);
+  static final Duration MIN_TIMEOUT = Duration.ofMillis(100);
   private static final Duration MAX_DURATION = Duration.ofHours(1);
   private static final int MIN_CALLBACK_THREAD_COUNT = 16;
 
@@ -257,7 +257,7 @@ public final class OwnerGroupBuilder<S extends LogState> {
     return executor;
   }
 
-  private static Duration checkDuration(String parameterName, Duration value, Duration minValue) {
+  static Duration checkDuration(String parameterName, Duration value, Duration minValue) {
     if (value.compareTo(minValue) < 0 || value.compareTo(MAX_DURATION) > 0) {
       throw new IllegalArgumentException(
           "%s must be from %s to %s: value=%s"

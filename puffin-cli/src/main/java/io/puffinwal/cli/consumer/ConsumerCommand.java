@@ -5,8 +5,9 @@ import picocli.CommandLine.Command;
 /** Groups the {@code consumer} subcommands. */
 @Command(
     name = "consumer",
-    description = "List, inspect, assign and drop durable consumers.",
+    description = "Run, list, inspect, assign and drop durable consumers.",
     subcommands = {
+      ReadCommand.class,
       ListCommand.class,
       DescribeCommand.class,
       AssignCommand.class,

@@ -5,6 +5,8 @@ import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.ClientMetrics;
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.ConsumerOptions;
+import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogReader;
@@ -108,6 +110,16 @@ public final class QueuedClient implements PuffinClient {
             client.openConsumer(name, logPrefix),
             consumer -> new QueuedConsumer(consumer, createQueue()),
             LogConsumer::close);
+  }
+
+  @Override
+  public CompletableFuture<EventConsumer> openEventConsumer(
+      String name, String logPrefix, ConsumerOptions options) {
+    return createQueue()
+        .wrapFuture(
+            client.openEventConsumer(name, logPrefix, options),
+            consumer -> new QueuedEventConsumer(consumer, createQueue()),
+            EventConsumer::close);
   }
 
   @Override

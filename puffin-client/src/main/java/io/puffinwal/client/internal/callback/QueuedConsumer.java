@@ -11,14 +11,12 @@ import java.util.concurrent.CompletableFuture;
 final class QueuedConsumer implements LogConsumer {
   private final LogConsumer consumer;
   private final CallbackQueue queue;
-
-  // The latest poll, before and after the queue. Guarded by this.
-  private CompletableFuture<List<LogPage>> source = CompletableFuture.completedFuture(List.of());
-  private CompletableFuture<List<LogPage>> result = source;
+  private final QueuedPolls<LogPage> polls;
 
   QueuedConsumer(LogConsumer consumer, CallbackQueue queue) {
     this.consumer = consumer;
     this.queue = queue;
+    polls = new QueuedPolls<>(consumer.getInfo().name(), consumer::pollPages, queue);
   }
 
   @Override
@@ -27,19 +25,8 @@ final class QueuedConsumer implements LogConsumer {
   }
 
   @Override
-  public synchronized CompletableFuture<List<LogPage>> pollPages(Duration maxWait) {
-    if (!result.isDone()) {
-      return queue.wrapFuture(
-          CompletableFuture.failedFuture(
-              new IllegalStateException(
-                  "An earlier pollPages call is pending: consumer=" + getInfo().name())));
-    }
-    source.complete(List.of());
-    if (!hasUndeliveredPages()) {
-      source = consumer.pollPages(maxWait);
-    }
-    result = queue.wrapFuture(source);
-    return result;
+  public CompletableFuture<List<LogPage>> pollPages(Duration maxWait) {
+    return polls.startPoll(maxWait);
   }
 
   @Override
@@ -50,12 +37,5 @@ final class QueuedConsumer implements LogConsumer {
   @Override
   public void close() {
     consumer.close();
-  }
-
-  /** Returns true if the application ended the latest poll while its pages were in the queue. */
-  private boolean hasUndeliveredPages() {
-    return !source.isCompletedExceptionally()
-        && !source.join().isEmpty()
-        && (result.isCompletedExceptionally() || !source.join().equals(result.join()));
   }
 }

@@ -1,7 +1,9 @@
 package io.puffinwal.client.internal.consumer;
 
 import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.ConsumerEvent;
 import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
@@ -31,16 +33,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A running consumer. The methods of {@link LogConsumer} are thread-safe, and the others run on its
- * event loop.
+ * A running consumer. The methods of its public interfaces are thread-safe, and the others run on
+ * its event loop.
  */
-final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, Watcher {
+final class ConsumerHandle
+    implements LogConsumer, EventConsumer, CallDispatcher.PendingCall, Watcher {
   private static final Duration MAX_WAIT = Duration.ofDays(1);
 
   /** The buffer is as large as the read-ahead of this many replays. */
   private static final long READ_AHEAD_MULTIPLIER = 16;
 
-  private record Poll(CompletableFuture<List<LogPage>> future, EventLoop.Timer timer) {}
+  private record Poll(CompletableFuture<List<ConsumerEvent>> future, EventLoop.Timer timer) {}
 
   private final ClusterView cluster;
   private final CallDispatcher dispatcher;
@@ -56,12 +59,12 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
   private final long consumerId;
   private final RegistrationCheck registration;
   private final CursorWriter cursors;
-  private final PendingPages buffer;
+  private final EventBuffer buffer;
   private final PrefixFollower follower;
   private final Set<Scope> operations = new LinkedHashSet<>();
 
   /** Taken from the buffer for a poll that the application had cancelled. */
-  private List<LogPage> undeliveredPages = List.of();
+  private List<ConsumerEvent> undeliveredEvents = List.of();
 
   private @Nullable Poll poll;
   private @Nullable PuffinException stopCause;
@@ -77,15 +80,22 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
     ClientSettings settings = cluster.getSettings();
     long bufferBytes =
         Math.min(settings.totalReadAheadBytes(), READ_AHEAD_MULTIPLIER * settings.readAheadBytes());
-    buffer = new PendingPages(bufferBytes, () -> dispatcher.tryExecute(this::deliverPages));
-    follower = new PrefixFollower(reader, dispatcher, readScope, consumer, registration, buffer);
+    buffer = new EventBuffer(bufferBytes, () -> dispatcher.tryExecute(this::deliverEvents));
+    follower =
+        new PrefixFollower(
+            new ConsumerContext(cluster, reads, reader, dispatcher, consumer, registration, buffer),
+            readScope);
   }
 
-  /** Starts to read, and completes the open's {@code future}. */
-  void start(CompletableFuture<LogConsumer> future) {
+  /** Makes this a {@link LogConsumer}, whose only events are pages. */
+  void followAllSlots() {
+    follower.followAllSlots();
+  }
+
+  /** Completes the open's {@code future}. */
+  void start(CompletableFuture<? super ConsumerHandle> future) {
     dispatcher.registerCall(this);
     cluster.addWatcher(this);
-    follower.start();
     handleStateChange();
     if (!future.complete(this)) {
       startClose();
@@ -105,7 +115,26 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
   }
 
   @Override
+  public void assignSlot(int slot, long token) {
+    checkSlot(slot);
+    dispatcher.tryExecute(() -> follower.assignSlot(slot, token));
+  }
+
+  @Override
+  public void revokeSlot(int slot) {
+    checkSlot(slot);
+    dispatcher.tryExecute(() -> follower.revokeSlot(slot));
+  }
+
+  /** A dependent stage would lose the pages of a poll that the application cancels. */
+  @Override
+  @SuppressWarnings("unchecked") // See followAllSlots.
   public CompletableFuture<List<LogPage>> pollPages(Duration maxWait) {
+    return (CompletableFuture<List<LogPage>>) (CompletableFuture<?>) pollEvents(maxWait);
+  }
+
+  @Override
+  public CompletableFuture<List<ConsumerEvent>> pollEvents(Duration maxWait) {
     if (maxWait.isNegative() || maxWait.compareTo(MAX_WAIT) > 0) {
       throw new IllegalArgumentException("maxWait must be from 0 to 1 day: value=" + maxWait);
     }
@@ -114,8 +143,16 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
 
   @Override
   public CompletableFuture<Void> commitPages(List<LogPage> pages) {
-    List<LogPage> ownPages = new ArrayList<>(pages.size());
-    for (LogPage page : pages) {
+    return commitEvents(pages);
+  }
+
+  @Override
+  public CompletableFuture<Void> commitEvents(List<? extends ConsumerEvent> events) {
+    List<LogPage> ownPages = new ArrayList<>(events.size());
+    for (ConsumerEvent event : events) {
+      if (!(event instanceof LogPage page)) {
+        continue;
+      }
       if (!page.logName().startsWith(info.logPrefix())) {
         throw new IllegalArgumentException(
             "Page is outside the consumer's prefix: logName=%s logPrefix=%s"
@@ -148,6 +185,13 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
     handleStop(cause);
   }
 
+  private static void checkSlot(int slot) {
+    if (slot < 0 || slot >= SLOT_COUNT) {
+      throw new IllegalArgumentException(
+          "slot must be from 0 to %d: value=%d".formatted(SLOT_COUNT - 1, slot));
+    }
+  }
+
   private void startClose() {
     stopReading(new ClosedException("Consumer is closed: consumer=" + info.name()));
     finishCloseIfIdle();
@@ -159,13 +203,12 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
     }
   }
 
-  private void startPoll(Duration maxWait, CompletableFuture<List<LogPage>> future) {
+  private void startPoll(Duration maxWait, CompletableFuture<List<ConsumerEvent>> future) {
     if (stopCause != null) {
       future.completeExceptionally(stopCause);
     } else if (poll != null && !poll.future.isDone()) {
       future.completeExceptionally(
-          new IllegalStateException(
-              "An earlier pollPages call is pending: consumer=" + info.name()));
+          new IllegalStateException("An earlier poll is pending: consumer=" + info.name()));
     } else {
       if (poll != null) {
         poll.timer.cancel();
@@ -174,15 +217,15 @@ final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, W
           new Poll(
               future,
               cluster.getLoop().schedule(maxWait.toNanos(), () -> future.complete(List.of())));
-      deliverPages();
+      deliverEvents();
     }
   }
 
-  private void deliverPages() {
+  private void deliverEvents() {
     if (poll != null && !poll.future.isDone()) {
-      undeliveredPages = undeliveredPages.isEmpty() ? buffer.takePages() : undeliveredPages;
-      if (!undeliveredPages.isEmpty() && poll.future.complete(undeliveredPages)) {
-        undeliveredPages = List.of();
+      undeliveredEvents = undeliveredEvents.isEmpty() ? buffer.takeEvents() : undeliveredEvents;
+      if (!undeliveredEvents.isEmpty() && poll.future.complete(undeliveredEvents)) {
+        undeliveredEvents = List.of();
       }
     }
   }

@@ -2,6 +2,8 @@ package io.puffinwal.client.internal.consumer;
 
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.ConsumerOptions;
+import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.internal.cluster.CallDispatcher;
@@ -39,13 +41,32 @@ public final class ConsumerService {
   }
 
   public void openConsumer(ConsumerName name, CompletableFuture<LogConsumer> future) {
+    startConsumer(name, ConsumerOptions.DEFAULT, future, ConsumerHandle::followAllSlots);
+  }
+
+  public void openEventConsumer(
+      ConsumerName name, ConsumerOptions options, CompletableFuture<EventConsumer> future) {
+    startConsumer(name, options, future, handle -> {});
+  }
+
+  private void startConsumer(
+      ConsumerName name,
+      ConsumerOptions options,
+      CompletableFuture<? super ConsumerHandle> future,
+      Consumer<ConsumerHandle> onCreated) {
+    if (!options.equals(ConsumerOptions.DEFAULT)) {
+      future.completeExceptionally(new UnsupportedOperationException("Not built: " + options));
+      return;
+    }
     Scope scope = startOperation("openConsumer", name.logPrefix() + "*", future);
     new RegistryChange(cluster, scope, name.name())
         .openConsumer(
             name,
             consumer -> {
               scope.end();
-              new ConsumerHandle(reader, dispatcher, consumer).start(future);
+              var handle = new ConsumerHandle(reader, dispatcher, consumer);
+              onCreated.accept(handle);
+              handle.start(future);
             });
   }
 

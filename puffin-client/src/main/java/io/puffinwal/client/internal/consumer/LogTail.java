@@ -13,14 +13,20 @@ import java.util.concurrent.Flow;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One tail of a consumer, which adds its pages to the buffer from the stream's event loop. */
+/**
+ * One tail of a consumer, which adds its pages to the buffer from the stream's event loop. It adds
+ * none after its cancellation. Thread-safe.
+ */
 final class LogTail implements RetainedSubscriber {
   private final String logName;
   private final LogPosition startPosition;
-  private final PendingPages buffer;
+  private final int slot;
+  private final EventBuffer buffer;
   private final Consumer<Throwable> onEnd;
-  private volatile Flow.@Nullable Subscription subscription;
-  private volatile boolean isCancelled;
+
+  // Guarded by this.
+  private Flow.@Nullable Subscription subscription;
+  private boolean isCancelled;
 
   // Written only by the stream's event loop.
   private volatile MetadataEntry entry;
@@ -29,12 +35,14 @@ final class LogTail implements RetainedSubscriber {
   /** {@code entry} contains both positions. {@code deliveredPosition} is the previous tail's. */
   LogTail(
       String logName,
+      int slot,
       MetadataEntry entry,
       LogPosition startPosition,
       LogPosition deliveredPosition,
-      PendingPages buffer,
+      EventBuffer buffer,
       Consumer<Throwable> onEnd) {
     this.logName = logName;
+    this.slot = slot;
     this.entry = entry;
     this.startPosition = startPosition;
     this.deliveredPosition = deliveredPosition;
@@ -54,16 +62,16 @@ final class LogTail implements RetainedSubscriber {
         : null;
   }
 
-  void cancel() {
+  synchronized void cancel() {
     isCancelled = true;
-    Flow.Subscription current = subscription;
-    if (current != null) {
-      current.cancel();
+    if (subscription != null) {
+      subscription.cancel();
+      buffer.removeStream(subscription);
     }
   }
 
   @Override
-  public void onSubscribe(Flow.Subscription newSubscription) {
+  public synchronized void onSubscribe(Flow.Subscription newSubscription) {
     subscription = newSubscription;
     if (isCancelled) {
       newSubscription.cancel();
@@ -76,8 +84,10 @@ final class LogTail implements RetainedSubscriber {
   }
 
   @Override
-  public void handleBacklog() {
-    buffer.addBacklog(requireNonNull(subscription));
+  public synchronized void handleBacklog() {
+    if (!isCancelled) {
+      buffer.addBacklog(requireNonNull(subscription));
+    }
   }
 
   @Override
@@ -91,13 +101,15 @@ final class LogTail implements RetainedSubscriber {
   }
 
   @Override
-  public void onNext(List<LogRecord> records) {
-    deliveredPosition = RecordPositions.getEndPosition(records);
-    buffer.addPage(requireNonNull(subscription), new LogPage(logName, records));
+  public synchronized void onNext(List<LogRecord> records) {
+    if (!isCancelled) {
+      deliveredPosition = RecordPositions.getEndPosition(records);
+      buffer.addPage(requireNonNull(subscription), slot, new LogPage(logName, records));
+    }
   }
 
   @Override
-  public void onError(Throwable cause) {
+  public synchronized void onError(Throwable cause) {
     buffer.removeStream(requireNonNull(subscription));
     onEnd.accept(cause);
   }

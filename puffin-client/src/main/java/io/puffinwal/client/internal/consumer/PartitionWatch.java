@@ -55,10 +55,10 @@ final class PartitionWatch implements StreamTable.Handler, SubscriptionTable.Sub
       ClusterView cluster, ReadService reads, Scope scope, WatchLogs request, Listener listener) {
     this.cluster = cluster;
     this.reads = reads;
-    this.scope = scope;
+    this.scope = scope.createChild();
     this.request = request;
     this.listener = listener;
-    scope.addEndListener(this::cancel);
+    this.scope.addEndListener(this::cancel);
   }
 
   void start() {
@@ -80,6 +80,18 @@ final class PartitionWatch implements StreamTable.Handler, SubscriptionTable.Sub
     handleChannelLoss();
   }
 
+  /** Reports all logs again, from a listing that starts after this call. */
+  void repeatListing() {
+    if (listing != null) {
+      listing.end();
+      startListing();
+    }
+  }
+
+  void stop() {
+    scope.end();
+  }
+
   @Override
   public void handleStreamMessage(NodeChannel source, Message message) {
     if (!(message instanceof ChangedLogs changes)) {
@@ -92,13 +104,7 @@ final class PartitionWatch implements StreamTable.Handler, SubscriptionTable.Sub
     refusalsByChannel.clear();
     limitRefusalTick = NO_TICK;
     if (listing == null) {
-      listing = scope.createChild();
-      reads.listPartition(
-          listing,
-          request.partition(),
-          request.prefix(),
-          listener::handleListedLog,
-          backoff::resetDelay);
+      startListing();
     }
     changes.names().forEach(listener::handleChangedLog);
   }
@@ -108,6 +114,16 @@ final class PartitionWatch implements StreamTable.Handler, SubscriptionTable.Sub
     cancel();
     cluster.suspectStaleState();
     backoff.scheduleRetry(cluster.getLoop(), this::start);
+  }
+
+  private void startListing() {
+    listing = scope.createChild();
+    reads.listPartition(
+        listing,
+        request.partition(),
+        request.prefix(),
+        listener::handleListedLog,
+        backoff::resetDelay);
   }
 
   private void recordRefusal(NodeChannel voter, Failure failure) {

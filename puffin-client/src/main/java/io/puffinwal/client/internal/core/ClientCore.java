@@ -6,6 +6,8 @@ import io.puffinwal.client.ClientMetrics;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.ConsumerOptions;
+import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogReader;
@@ -179,6 +181,16 @@ public class ClientCore implements PuffinClient {
     ConsumerName consumer = ConsumerName.of(name, logPrefix);
     warnOnceIfZoneIsMissing();
     return submitConsumerCall((consumers, future) -> consumers.openConsumer(consumer, future));
+  }
+
+  @Override
+  public CompletableFuture<EventConsumer> openEventConsumer(
+      String name, String logPrefix, ConsumerOptions options) {
+    ConsumerName consumer = ConsumerName.of(name, logPrefix);
+    Objects.requireNonNull(options);
+    warnOnceIfZoneIsMissing();
+    return submitConsumerCall(
+        (consumers, future) -> consumers.openEventConsumer(consumer, options, future));
   }
 
   @Override

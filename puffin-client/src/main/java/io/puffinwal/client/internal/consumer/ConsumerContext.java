@@ -1,0 +1,16 @@
+package io.puffinwal.client.internal.consumer;
+
+import io.puffinwal.client.internal.cluster.CallDispatcher;
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.reader.ReadService;
+import io.puffinwal.protocol.cluster.ConsumerRegistration;
+
+/** What the components of one running consumer share. */
+record ConsumerContext(
+    ClusterView cluster,
+    ReadService reads,
+    CursorReader cursorReader,
+    CallDispatcher dispatcher,
+    ConsumerRegistration consumer,
+    RegistrationCheck registration,
+    EventBuffer buffer) {}

@@ -1,0 +1,87 @@
+package io.puffinwal.simulation.ownership;
+
+import io.puffinwal.client.AppendNotAcceptedException;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.simulation.runtime.RandomSource;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Creates, appends to, truncates, reopens and deletes the logs of a consumer group. */
+final class ConsumerWorkload {
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(20);
+
+  private final ConsumerOracle oracle;
+  private final SimulatedProcess process;
+  private final PuffinClient client;
+  private final RandomSource random;
+  private final List<WrittenLog> logs;
+  private boolean isStopped;
+
+  ConsumerWorkload(GroupSimulation base, ConsumerOracle oracle, int logCount) {
+    this.oracle = oracle;
+    random = base.scheduler.getRandom();
+    process = base.cluster.createProcess(base.createHost(1));
+    client = base.createClient(process);
+    logs =
+        IntStream.range(0, logCount)
+            .mapToObj(index -> new WrittenLog(ConsumerSimulation.LOG_PREFIX + index))
+            .toList();
+  }
+
+  void start() {
+    if (!isStopped) {
+      random.pickElement(logs).runStep();
+      process.schedule(STEP_INTERVAL.toNanos(), this::start);
+    }
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  boolean isIdle() {
+    return logs.stream().allMatch(log -> log.operation.isDone());
+  }
+
+  /** It has one operation at a time, and opens the log again after any failure. */
+  private final class WrittenLog {
+    final String name;
+    CompletableFuture<?> operation = CompletableFuture.completedFuture(null);
+    LogWriter writer;
+
+    WrittenLog(String name) {
+      this.name = name;
+    }
+
+    void runStep() {
+      if (!operation.isDone()) {
+        return;
+      }
+      if (writer == null || operation.isCompletedExceptionally() || random.drawChance(0.02)) {
+        operation = client.openWriter(name).thenAccept(opened -> writer = opened);
+      } else if (random.drawChance(0.02)) {
+        operation = writer.deleteLog();
+        writer = null;
+      } else if (random.drawChance(0.2)) {
+        operation = writer.truncateLog(writer.getCommittedEndSequence());
+      } else {
+        appendRecord();
+      }
+    }
+
+    private void appendRecord() {
+      try {
+        operation =
+            writer
+                .appendRecord(ConsumerOracle.createPayload(name, writer.getCommittedEndSequence()))
+                .thenAccept(sequence -> oracle.recordAppend(name, sequence));
+      } catch (AppendNotAcceptedException e) {
+        operation = CompletableFuture.failedFuture(e);
+      }
+    }
+  }
+}
