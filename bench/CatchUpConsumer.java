@@ -1,0 +1,158 @@
+import io.puffinwal.client.BackpressureException;
+import io.puffinwal.client.LogPage;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+// The clients of catch_up.py.
+//   write LOG_COUNT RATE SKEW
+//     Registers the consumer, and appends until its input ends. Each input line names the phase
+//     that has ended, whose append latency it prints.
+//   read LOG_COUNT
+//     Verifies and commits records until all logs are less than a second behind.
+// A record starts with its scheduled System.nanoTime(), so both must run on one machine.
+
+static final String PREFIX = "ledger/";
+static final String CONSUMER = "warehouse";
+static final int RECORD_BYTES = 1000;
+static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+static final int TRUNCATION_INTERVAL_SECONDS = 10;
+final byte[] patterns = new byte[(1 << 20) + RECORD_BYTES];
+volatile boolean isStopped;
+
+void main(String[] args) {
+  new Random(1).nextBytes(patterns);
+  int logCount = Integer.parseInt(args[1]);
+  var builder = PuffinClient.createBuilder(System.getenv("PUFFIN_ENDPOINTS")).setZone("a");
+  try (var client = builder.build()) {
+    if (args[0].equals("write")) {
+      client.openConsumer(CONSUMER, PREFIX).join().close();
+      var opens = IntStream.range(0, logCount).mapToObj(index -> client.openWriter(PREFIX + index));
+      List<LogWriter> writers = opens.toList().stream().map(CompletableFuture::join).toList();
+      IO.println("openedLogCount=" + logCount);
+      writeLogs(writers, Long.parseLong(args[2]), Double.parseDouble(args[3]));
+    } else {
+      readLogs(client, logCount);
+    }
+  }
+}
+
+int getPatternOffset(int logIndex, long sequence) {
+  return (int) ((logIndex * 1_000_003L + sequence) * 0x9e3779b97f4a7c15L >>> 44);
+}
+
+void writeLogs(List<LogWriter> writers, long rate, double skew) {
+  var latencies = new Recorder(3);
+  Thread.ofPlatform().start(() -> printPhases(latencies));
+  long[] sequences = new long[writers.size()];
+  var random = new SplittableRandom(1);
+  var payload = ByteBuffer.allocate(RECORD_BYTES);
+  long recordsPerTruncation = Math.max(1, rate * TRUNCATION_INTERVAL_SECONDS / writers.size());
+  long startNanos = System.nanoTime();
+  for (long count = 0; !isStopped; count++) {
+    long scheduledNanos = startNanos + count * SECOND_NANOS / rate;
+    while (System.nanoTime() < scheduledNanos) {
+      LockSupport.parkNanos(100_000);
+    }
+    int index = (int) (writers.size() * Math.pow(random.nextDouble(), skew));
+    payload.put(0, patterns, getPatternOffset(index, sequences[index]++), RECORD_BYTES);
+    appendRecord(writers.get(index), payload.putLong(0, scheduledNanos), latencies);
+    if (count % recordsPerTruncation == 0) {
+      int truncatedIndex = (int) (count / recordsPerTruncation % writers.size());
+      LogWriter writer = writers.get(truncatedIndex);
+      long endSequence = sequences[truncatedIndex];
+      writer.waitForCommit().thenCompose(_ -> writer.truncateLog(endSequence));
+    }
+  }
+  // A failed append stops its writer, which this reports.
+  writers.stream().map(LogWriter::waitForCommit).toList().forEach(CompletableFuture::join);
+}
+
+void appendRecord(LogWriter writer, ByteBuffer payload, Recorder latencies) {
+  long scheduledNanos = payload.getLong(0);
+  while (true) {
+    try {
+      writer.appendRecord(
+          payload.array(),
+          0,
+          RECORD_BYTES,
+          (_, _) -> latencies.recordValue(System.nanoTime() - scheduledNanos));
+      return;
+    } catch (BackpressureException e) {
+      writer.waitForCapacity(RECORD_BYTES).join();
+    }
+  }
+}
+
+void printPhases(Recorder latencies) {
+  for (String phase = IO.readln(); phase != null; phase = IO.readln()) {
+    Histogram nanos = latencies.getIntervalHistogram();
+    IO.println(
+        "appends %s: count=%d p50Ms=%.2f p99Ms=%.2f maxMs=%.1f"
+            .formatted(
+                phase,
+                nanos.getTotalCount(),
+                nanos.getValueAtPercentile(50) / 1e6,
+                nanos.getValueAtPercentile(99) / 1e6,
+                nanos.getMaxValue() / 1e6));
+  }
+  isStopped = true;
+}
+
+void readLogs(PuffinClient client, int logCount) {
+  long[] sequences = new long[logCount];
+  var currentLogs = new BitSet();
+  long recordCount = 0;
+  Duration startCpuTime = getCpuTime();
+  long startNanos = System.nanoTime();
+  long reportNanos = startNanos + SECOND_NANOS;
+  List<Long> countsBySecond = new ArrayList<>(List.of(0L));
+  try (var consumer = client.openConsumer(CONSUMER, PREFIX).join()) {
+    while (currentLogs.cardinality() < logCount) {
+      List<LogPage> pages = consumer.pollPages(Duration.ofSeconds(1)).join();
+      long pollNanos = System.nanoTime();
+      for (LogPage page : pages) {
+        int index = Integer.parseInt(page.logName(), PREFIX.length(), page.logName().length(), 10);
+        page.records().forEach(record -> verifyRecord(index, sequences[index]++, record));
+        recordCount += page.records().size();
+        if (pollNanos - ByteBuffer.wrap(page.records().getLast().payload()).getLong() < SECOND_NANOS) {
+          currentLogs.set(index);
+        }
+      }
+      consumer.commitPages(pages);
+      for (; pollNanos >= reportNanos; reportNanos += SECOND_NANOS) {
+        countsBySecond.add(recordCount);
+      }
+    }
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    IO.println(
+        "megabytesBySecond="
+            + IntStream.range(1, countsBySecond.size())
+                .mapToObj(end -> (countsBySecond.get(end) - countsBySecond.get(end - 1)) / 1000)
+                .toList());
+    IO.println(
+        "catch-up: verifiedCount=%d seconds=%.1f megabytesPerSecond=%.0f cpuSeconds=%.1f"
+            .formatted(
+                recordCount,
+                seconds,
+                recordCount * RECORD_BYTES / 1e6 / seconds,
+                getCpuTime().minus(startCpuTime).toMillis() / 1e3));
+  }
+}
+
+Duration getCpuTime() {
+  return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+}
+
+void verifyRecord(int logIndex, long expectedSequence, LogRecord record) {
+  int offset = getPatternOffset(logIndex, expectedSequence);
+  byte[] payload = record.payload();
+  if (record.sequence() != expectedSequence
+      || !Arrays.equals(payload, 8, payload.length, patterns, offset + 8, offset + RECORD_BYTES)) {
+    throw new IllegalStateException(
+        "Wrong record: logIndex=%d expectedSequence=%d record=%s"
+            .formatted(logIndex, expectedSequence, record));
+  }
+}

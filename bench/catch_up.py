@@ -1,0 +1,41 @@
+"""A consumer starts behind a backlog on the nodes' disks, while the appends continue.
+
+It prints the consumer's rate, and the append latency before and during the catch-up.
+"""
+
+import subprocess
+import time
+
+from local_cluster import create_parser, require_success, start_cluster
+
+SOURCE = "CatchUpConsumer.java"
+
+
+def run_measurement(arguments: list[str]) -> None:
+    parser = create_parser("catch_up", __doc__)
+    add_flag = parser.add_argument
+    add_flag("--logs", type=int, default=3000, help="default: %(default)s")
+    add_flag("--rate", type=int, default=100_000, help="records/s of 1,000 bytes; default: %(default)s")
+    add_flag("--skew", type=float, default=2, help="1 is uniform; default: %(default)s")
+    add_flag("--backlog-seconds", type=float, default=45, help="default: %(default)s")
+    add_flag("--node-capacity", default="12GiB", help="default: %(default)s")
+    add_flag("--consumer-option", action="append", default=[], help="a JVM option of the consumer")
+    options = parser.parse_args(arguments)
+    with start_cluster(options, "--node-capacity", options.node_capacity) as cluster:
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
+        writer = cluster.start_client(SOURCE, "write", options.logs, options.rate, options.skew, **pipes)
+
+        def end_phase(name: str) -> None:
+            print(name, file=writer.stdin)
+            print(writer.stdout.readline(), end="", flush=True)
+
+        print(writer.stdout.readline(), end="", flush=True)
+        for phase in ("warm-up", "before"):
+            time.sleep(options.backlog_seconds / 2)
+            end_phase(phase)
+        require_success(
+            cluster.start_client(SOURCE, "read", options.logs, jvm_options=options.consumer_option)
+        )
+        end_phase("during")
+        writer.stdin.close()
+        require_success(writer)
