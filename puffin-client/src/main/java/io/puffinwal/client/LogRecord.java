@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param batchIndex its index in the atomic batch that appended it, or 0. {@link #equals} ignores
  *     it
  * @param batchSize the number of records in that batch, or 1. {@link #equals} ignores it
- * @param openTimeMillis the Unix time at which its writer opened the log, or 0 if that is unknown.
- *     {@link #equals} ignores it
  */
 @SuppressWarnings("ArrayRecordComponent") // Avoids a copy; equals compares content.
 public record LogRecord(
@@ -29,22 +27,9 @@ public record LogRecord(
     long timestampMillis,
     long historyNumber,
     int batchIndex,
-    int batchSize,
-    long openTimeMillis) {
+    int batchSize) {
   /** The history number of a record that was not read from a log. */
   public static final long UNKNOWN_HISTORY = -1;
-
-  /** Creates a record without the time of its writer's open. */
-  public LogRecord(
-      long sequence,
-      long epoch,
-      byte[] payload,
-      long timestampMillis,
-      long historyNumber,
-      int batchIndex,
-      int batchSize) {
-    this(sequence, epoch, payload, timestampMillis, historyNumber, batchIndex, batchSize, 0);
-  }
 
   /** Creates a record that was appended alone. */
   public LogRecord(
@@ -65,11 +50,6 @@ public record LogRecord(
   /** Returns true for the last record of a batch, and for a record that was appended alone. */
   public boolean endsBatch() {
     return batchIndex + 1 >= batchSize;
-  }
-
-  /** Returns the position of a reader whose last record is this one. */
-  public ReadPosition getEndPosition() {
-    return new ReadPosition(sequence + 1, epoch, historyNumber, openTimeMillis);
   }
 
   @Override

@@ -70,29 +70,6 @@ public interface LogWriter extends AutoCloseable {
     throw createUnsupportedException("iterateRecords");
   }
 
-  /**
-   * Returns true if the records that this writer's open settled include those that a reader at
-   * {@code position} has read. Otherwise records were lost, or a later writer has appended them,
-   * which {@link #verifyOwnership} distinguishes. Of a position from before a restore, only the
-   * sequence is compared. Performs no I/O.
-   *
-   * @throws UnsupportedOperationException only in an application's own implementation
-   */
-  default boolean containsPosition(ReadPosition position) {
-    throw createUnsupportedException("containsPosition");
-  }
-
-  /**
-   * Returns the position after the records below {@code endSequence}. Performs no I/O.
-   *
-   * @throws IllegalArgumentException if the value is negative or exceeds {@link
-   *     #getCommittedEndSequence}
-   * @throws UnsupportedOperationException only in an application's own implementation
-   */
-  default ReadPosition getPosition(long endSequence) {
-    throw createUnsupportedException("getPosition");
-  }
-
   /** Returns the exclusive end of the records that this writer knows to be committed. */
   long getCommittedEndSequence();
 

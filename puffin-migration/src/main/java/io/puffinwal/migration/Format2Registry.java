@@ -64,11 +64,6 @@ public record Format2Registry(List<ConsumerRegistration> registrations) {
         extended.add(consumer);
       }
     }
-    var migrated = new ConsumerRegistry(extended, registry.droppedIds(), true);
-    // R26: format 2 has no minimum, so a disk may have been given up since the upgrade. That
-    // could not reset the consumers.
-    return state.nodes().values().stream().anyMatch(node -> node.minDiskIncarnation() > 0)
-        ? migrated.resetCursors(state.version())
-        : migrated;
+    return new ConsumerRegistry(extended, registry.droppedIds(), true);
   }
 }

@@ -1,8 +1,10 @@
 package io.puffinwal.ownership;
 
 import io.puffinwal.client.LogRecord;
-import io.puffinwal.client.LogWriter;
-import io.puffinwal.client.ReadPosition;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -14,13 +16,6 @@ final class LogReplica<S extends LogState> {
 
   private final S state;
   private long nextSequence;
-
-  /** That of the loaded snapshot. A tail that starts there cannot verify it. */
-  private ReadPosition loadedPosition = ReadPosition.ofSequence(0);
-
-  /** The position after the last page. */
-  private ReadPosition readPosition = ReadPosition.ofSequence(0);
-
   private long snapshotEndSequence;
   private int snapshotBytes;
   private long appliedRecordCount;
@@ -54,31 +49,25 @@ final class LogReplica<S extends LogState> {
 
   void loadSnapshot(Snapshot snapshot) {
     try {
-      state.loadSnapshot(snapshot.openState());
+      state.loadSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.state())));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     nextSequence = snapshot.endSequence();
     snapshotEndSequence = nextSequence;
-    snapshotBytes = snapshot.content().length;
-    loadedPosition = snapshot.getPosition();
+    snapshotBytes = snapshot.state().length;
   }
 
-  /** Returns true if the open of {@code writer} has settled every record of this state. */
-  boolean isSettledBy(LogWriter writer) {
-    return writer.containsPosition(loadedPosition) && writer.containsPosition(readPosition);
-  }
-
-  Snapshot createSnapshot(LogWriter writer) throws IOException {
-    Snapshot snapshot = Snapshot.create(writer.getPosition(nextSequence), state);
+  Snapshot createSnapshot() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    state.writeSnapshot(new DataOutputStream(bytes));
     snapshotEndSequence = nextSequence;
-    snapshotBytes = snapshot.content().length;
-    return snapshot;
+    snapshotBytes = bytes.size();
+    return new Snapshot(nextSequence, bytes.toByteArray());
   }
 
   void applyPage(List<LogRecord> page) {
     page.forEach(record -> applyRecord(record.sequence(), record.payload()));
-    readPosition = page.get(page.size() - 1).getEndPosition();
   }
 
   void applyRecord(long sequence, byte[] payload) {

@@ -25,8 +25,8 @@ import java.util.concurrent.Executor;
 /**
  * Keeps each snapshot as one message, whose tag is its end sequence, in a log of its own.
  *
- * <p>A save opens that log, which fences every other save, and appends unless the last complete
- * message has a greater end. Those ends therefore never decrease. It truncates only below a
+ * <p>A save opens that log, which fences every other save, and appends only if the last complete
+ * message is older. The ends of the complete messages therefore increase. It truncates only below a
  * complete message, so an interrupted save leaves the previous snapshot intact. Thread-safe.
  */
 final class LogSnapshotStore implements SnapshotStore {
@@ -51,12 +51,13 @@ final class LogSnapshotStore implements SnapshotStore {
   }
 
   @Override
-  public CompletableFuture<Boolean> saveSnapshot(String logName, Snapshot snapshot) {
+  public CompletableFuture<Void> saveSnapshot(String logName, Snapshot snapshot) {
     return client
         .openWriter(getSnapshotLog(logName))
         .thenCompose(
             writer ->
                 appendUnlessSuperseded(writer, snapshot)
+                    .thenCompose(writer::truncateLog)
                     .whenComplete((result, failure) -> writer.close()));
   }
 
@@ -95,19 +96,18 @@ final class LogSnapshotStore implements SnapshotStore {
         : prefix + UUID.nameUUIDFromBytes(logName.getBytes(UTF_8));
   }
 
-  private CompletableFuture<Boolean> appendUnlessSuperseded(LogWriter writer, Snapshot snapshot) {
+  /** Returns the first sequence of the latest snapshot. */
+  private CompletableFuture<Long> appendUnlessSuperseded(LogWriter writer, Snapshot snapshot) {
     return findLastChunk(
             client.openReader(writer.getName()),
             writer.getStartSequence(),
             writer.getSettledEndSequence())
         .thenComposeAsync(
             last ->
-                last.isPresent() && last.get().header().tag() > snapshot.endSequence()
-                    ? completedFuture(false)
+                last.isPresent() && last.get().header().tag() >= snapshot.endSequence()
+                    ? completedFuture(last.get().getFirstSequence())
                     : new MessageWriter(writer, executor)
-                        .appendMessage(new Message(snapshot.endSequence(), snapshot.content()))
-                        .thenCompose(writer::truncateLog)
-                        .thenApply(truncated -> true),
+                        .appendMessage(new Message(snapshot.endSequence(), snapshot.state())),
             executor);
   }
 

@@ -1,7 +1,5 @@
 package io.puffinwal.ownership;
 
-import io.puffinwal.client.ClosedException;
-import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.io.IOException;
@@ -48,7 +46,7 @@ final class SnapshotScheduler<S extends LogState> {
 
   void start() {
     // The previous owner may have stopped between its snapshot and its truncation.
-    scheduleTruncation(savedEndSequence, TRUNCATION_DELAY_NANOS);
+    scheduleTruncation(savedEndSequence);
     checkThreshold();
   }
 
@@ -69,7 +67,7 @@ final class SnapshotScheduler<S extends LogState> {
   private void saveSnapshot() {
     Snapshot snapshot;
     try {
-      snapshot = replica.createSnapshot(writer);
+      snapshot = replica.createSnapshot();
     } catch (IOException | RuntimeException e) {
       handleFailure(e);
       return;
@@ -78,23 +76,14 @@ final class SnapshotScheduler<S extends LogState> {
     scope.handleResult(
         host.callStore(
             () -> host.settings.snapshotStore().saveSnapshot(writer.getName(), snapshot)),
-        isStored -> finishSave(endSequence, isStored),
+        saved -> {
+          host.snapshotCount.increment();
+          savedEndSequence = endSequence;
+          scheduleTruncation(endSequence);
+          stop();
+          allowNextSnapshot();
+        },
         this::handleFailure);
-  }
-
-  private void finishSave(long endSequence, boolean isStored) {
-    if (!isStored) {
-      handleFailure(
-          new IllegalStateException(
-              "A successor, or an owner whose records were lost, has saved a later snapshot: endSequence="
-                  + endSequence));
-      return;
-    }
-    host.snapshotCount.increment();
-    savedEndSequence = endSequence;
-    scheduleTruncation(endSequence, TRUNCATION_DELAY_NANOS);
-    stop();
-    allowNextSnapshot();
   }
 
   private void handleFailure(Throwable cause) {
@@ -110,31 +99,19 @@ final class SnapshotScheduler<S extends LogState> {
     checkThreshold();
   }
 
-  private void scheduleTruncation(long startSequence, long delayNanos) {
+  private void scheduleTruncation(long startSequence) {
     if (startSequence > writer.getStartSequence()) {
       scope.schedule(
-          delayNanos,
+          TRUNCATION_DELAY_NANOS,
           () ->
               scope.handleResult(
                   writer.truncateLog(startSequence),
                   truncated -> {},
-                  failure -> handleTruncationFailure(startSequence, failure)));
-    }
-  }
-
-  private void handleTruncationFailure(long startSequence, Throwable cause) {
-    // The worker handles the end of the ownership.
-    if (cause instanceof FencedException || cause instanceof ClosedException) {
-      return;
-    }
-    LOG.error(
-        "Cannot truncate a log after its snapshot: log={} startSequence={}",
-        writer.getName(),
-        startSequence,
-        cause);
-    host.snapshotFailureCount.increment();
-    if (startSequence == savedEndSequence) {
-      scheduleTruncation(startSequence, RETRY_DELAY_NANOS);
+                  failure -> {
+                    if (startSequence == savedEndSequence) {
+                      scheduleTruncation(startSequence);
+                    }
+                  }));
     }
   }
 }

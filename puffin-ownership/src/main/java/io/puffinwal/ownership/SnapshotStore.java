@@ -26,11 +26,9 @@ public interface SnapshotStore {
    * Saves {@code snapshot} atomically, unless one with a greater end is stored. That happens when a
    * paused owner resumes after its successor has saved, so the comparison must be atomic too.
    *
-   * @return a future with true once this snapshot is durable, or with false if one with a greater
-   *     end is stored. The group truncates only after true, because the other snapshot may contain
-   *     records that the log has lost
+   * @return a future that completes when this or a later snapshot is durable
    */
-  CompletableFuture<Boolean> saveSnapshot(String logName, Snapshot snapshot);
+  CompletableFuture<Void> saveSnapshot(String logName, Snapshot snapshot);
 
   /** Returns a snapshot that is at least as late as every one whose save has completed, if any. */
   CompletableFuture<Optional<Snapshot>> loadSnapshot(String logName);

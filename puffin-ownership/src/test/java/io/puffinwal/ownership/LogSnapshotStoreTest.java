@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LogSnapshotStoreTest {
   private static final int CHUNK_BYTES = 256 << 10;
-  private static final int HEADER_BYTES = Snapshot.ofState(0, new byte[0]).content().length;
   private static final String SNAPSHOT_LOG = "_snapshots/group/log";
 
   @AutoClose private final TestCluster cluster = TestCluster.start();
@@ -34,8 +33,7 @@ class LogSnapshotStoreTest {
   void keepsOnlyTheLatestSnapshotOfAnySize() {
     assertThat(store.loadSnapshot("log").join()).isEmpty();
     long endSequence = 0;
-    for (int sizeBytes :
-        new int[] {0, CHUNK_BYTES - HEADER_BYTES, CHUNK_BYTES - HEADER_BYTES + 1, 9 << 20, 1}) {
+    for (int sizeBytes : new int[] {0, CHUNK_BYTES, CHUNK_BYTES + 1, 9 << 20, 1}) {
       Snapshot snapshot = createSnapshot(++endSequence, sizeBytes);
       store.saveSnapshot("log", snapshot).join();
       assertStored("log", snapshot);
@@ -50,24 +48,9 @@ class LogSnapshotStoreTest {
     Snapshot later = createSnapshot(20, 100);
     store.saveSnapshot("log", later).join();
 
-    assertThat(store.saveSnapshot("log", createSnapshot(10, 100)).join()).isFalse();
+    store.saveSnapshot("log", createSnapshot(10, 100)).join();
 
     assertStored("log", later);
-  }
-
-  @Test
-  void replacesASnapshotWithTheSameEnd() {
-    store.saveSnapshot("log", createSnapshot(20, 100)).join();
-    Snapshot replacement = createSnapshot(20, 1);
-
-    assertThat(store.saveSnapshot("log", replacement).join()).isTrue();
-
-    assertStored("log", replacement);
-  }
-
-  @Test
-  void refusesAStateWithoutItsHeader() {
-    assertThatThrownBy(() -> new Snapshot(1, new byte[100])).hasMessageContaining("ofState");
   }
 
   @Test
@@ -109,12 +92,12 @@ class LogSnapshotStoreTest {
   private void assertStored(String logName, Snapshot expected) {
     Snapshot loaded = store.loadSnapshot(logName).join().orElseThrow();
     assertThat(loaded.endSequence()).isEqualTo(expected.endSequence());
-    assertThat(loaded.content()).isEqualTo(expected.content());
+    assertThat(loaded.state()).isEqualTo(expected.state());
   }
 
   private static Snapshot createSnapshot(long endSequence, int sizeBytes) {
     byte[] state = new byte[sizeBytes];
     new Random(endSequence).nextBytes(state);
-    return Snapshot.ofState(endSequence, state);
+    return new Snapshot(endSequence, state);
   }
 }

@@ -128,8 +128,7 @@ public record MetadataEntry(
     return own.isKnown() && others.isKnown() && !own.equals(others);
   }
 
-  /** Like {@link #findEpoch}, for that epoch's opening. */
-  public Opening findOpening(long sequence) {
+  private Opening findOpening(long sequence) {
     return sequence >= epochStartSequence
         ? opening
         : history.ranges().stream()
@@ -198,9 +197,7 @@ public record MetadataEntry(
     var boundary =
         new HistoryBoundary(
             historyNumber, epoch, epochStartSequence, previous.epoch, previous.epochStartSequence);
-    // R30: the entry that announced the batches of the previous open segment may be lost.
-    return withBoundaries(Stream.concat(boundaries.stream(), Stream.of(boundary)).toList())
-        .withHasBatches(hasBatches || epochStartSequence > previous.getKnownEndSequence());
+    return withBoundaries(Stream.concat(boundaries.stream(), Stream.of(boundary)).toList());
   }
 
   /** Returns the history number of this entry's epoch. */

@@ -68,8 +68,7 @@ class HistoryBoundaryTest {
 
     assertThat(payload[0]).isEqualTo((byte) 5);
     assertThat(MetadataEntryCodec.decode(payload)).isEqualTo(ENTRY);
-    assertThat(MetadataEntryCodec.encode(ENTRY.withBoundaries(List.of()).withHasBatches(false))[0])
-        .isLessThan((byte) 5);
+    assertThat(MetadataEntryCodec.encode(ENTRY.withBoundaries(List.of()))[0]).isLessThan((byte) 5);
   }
 
   @Test

@@ -1,8 +1,6 @@
 package io.puffinwal.server.admin;
 
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.AssignConsumer;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
@@ -152,36 +150,10 @@ public final class AdminClient {
     sendChange(change, List.of(change.nodeId()), onSuccess, onFailure);
   }
 
-  /**
-   * Lets blocked joins proceed from the trusted disks, without the missing nodes.
-   *
-   * <p>R26: a node of release 0.3.1 would not reset the consumers, and nothing else makes them
-   * repeat the replacements of lost records at its feature level.
-   */
+  /** Lets blocked joins proceed from the trusted disks, without the missing nodes. */
   public void trustDisks(
       TrustDisks request, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
-    fetchState(
-        state -> {
-          List<String> excludedNodeIds =
-              state.consumers().registrations().isEmpty() ? List.of() : listOldNodeIds(state);
-          if (!excludedNodeIds.isEmpty() && excludedNodeIds.containsAll(request.trustedNodeIds())) {
-            onFailure.accept(
-                new Failure(
-                    Failure.Code.INVALID_REQUEST,
-                    "These nodes run an earlier release, which would let consumers skip records; nothing was changed: nodeIds=%s. Upgrade one of them, and repeat the command."
-                        .formatted(request.trustedNodeIds())));
-          } else {
-            sendChange(request, excludedNodeIds, onSuccess, onFailure);
-          }
-        },
-        onFailure);
-  }
-
-  private static List<String> listOldNodeIds(ClusterState state) {
-    return state.nodes().values().stream()
-        .filter(node -> node.release().maxFeatureLevel() < Release.RELEASE_040_FEATURE_LEVEL)
-        .map(NodeInfo::id)
-        .toList();
+    sendChange(request, List.of(), onSuccess, onFailure);
   }
 
   public void raiseFeatureLevel(

@@ -2,7 +2,6 @@ package io.puffinwal.simulation.cluster;
 
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.server.admin.AdminClient;
@@ -134,27 +133,7 @@ public final class Operator {
     cluster.getOracle().countPath(RarePath.DISKS_TRUSTED);
     AdminClient admin = createAdminClient();
     admin.trustDisks(
-        request,
-        state -> process.execute(admin::close),
-        failure -> {
-          process.execute(admin::close);
-          if (failure.description().contains("Upgrade one of them")) {
-            upgradeNode(request.trustedNodeIds());
-          }
-        });
-  }
-
-  private void upgradeNode(List<String> candidateIds) {
-    listSurvivors().stream()
-        .filter(node -> node.isUp() && candidateIds.contains(node.getId()))
-        .findFirst()
-        .filter(node -> !node.getProcess().getRelease().equals(Release.CURRENT))
-        .ifPresent(
-            node -> {
-              cluster.getInstallations().installRelease(node.getHost(), Release.CURRENT);
-              node.crash();
-              node.start();
-            });
+        request, state -> process.execute(admin::close), failure -> process.execute(admin::close));
   }
 
   private void checkBadSectors() {

@@ -117,19 +117,6 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
     assertThat(listSequences(pollUntil(openConsumer(startClient()), 7))).containsExactly(6L);
   }
 
-  /** A statement to trust-disks cannot reset a consumer that is not in the cluster state yet. */
-  @RepeatedTest(SEED_COUNT)
-  void discardsTheOldCursorIfADiskWasGivenUpBeforeTheMigration() {
-    stopClusterWithFormat2Consumer();
-    String nodeId = getMember(ZONE_C).nodeId();
-    cluster.changeState(state -> state.withNode(state.getNode(nodeId).raiseMinDiskIncarnation(1)));
-    runMillis(1000);
-    cluster.listNodes().forEach(SimulatedNode::start);
-    waitUntil(this::isCursorCopied);
-
-    assertThat(listSequences(pollUntil(openConsumer(startClient()), 6))).startsWith(0L, 1L);
-  }
-
   @RepeatedTest(SEED_COUNT)
   void openWaitsUntilNodesHaveCopiedTheCursor() {
     stopClusterWithFormat2Consumer();

@@ -4,33 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.puffinwal.client.LogRange;
-import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.ownership.LogState;
 import io.puffinwal.ownership.OwnerGroup;
 import io.puffinwal.ownership.OwnerGroupBuilder;
 import io.puffinwal.ownership.Snapshot;
 import io.puffinwal.ownership.SnapshotStore;
-import io.puffinwal.protocol.cluster.Release;
-import io.puffinwal.protocol.message.GetStatus;
-import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.simulation.ownership.ProcessLoop;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner group must not serve a state that contains a record which its log has lost. */
 class GroupAfterLossTest extends LossFixture {
@@ -58,13 +48,12 @@ class GroupAfterLossTest extends LossFixture {
     Optional<Snapshot> latest = Optional.empty();
 
     @Override
-    public CompletableFuture<Boolean> saveSnapshot(String logName, Snapshot snapshot) {
-      boolean isLatest =
-          latest.isEmpty() || latest.orElseThrow().endSequence() <= snapshot.endSequence();
-      if (isLatest) {
-        latest = Optional.of(snapshot);
-      }
-      return completedFuture(isLatest);
+    public CompletableFuture<Void> saveSnapshot(String logName, Snapshot snapshot) {
+      latest =
+          latest
+              .filter(stored -> stored.endSequence() > snapshot.endSequence())
+              .or(() -> Optional.of(snapshot));
+      return CompletableFuture.allOf();
     }
 
     @Override
@@ -75,10 +64,12 @@ class GroupAfterLossTest extends LossFixture {
 
   private record Member(SimulatedProcess process, OwnerGroup<PayloadList> group) {}
 
-  @ParameterizedTest
-  @ValueSource(ints = {Release.MIN_FEATURE_LEVEL, Release.RELEASE_040_FEATURE_LEVEL})
-  void ownerDoesNotServeASnapshotOfLostRecords(int featureLevel) {
-    startClusterAtLevel(featureLevel, 1);
+  @Test
+  @ExpectedToFail(
+      value = "A snapshot has only an end sequence, which does not identify its history",
+      withExceptions = AssertionError.class)
+  void ownerDoesNotServeASnapshotOfLostRecords() {
+    startCluster(1, 1);
     String name = findLog(0);
     openConsumer(name).close();
     var store = new MemorySnapshotStore();
@@ -103,146 +94,6 @@ class GroupAfterLossTest extends LossFixture {
     assertLostRecordIsNotServed(owner, name);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {Release.MIN_FEATURE_LEVEL, Release.RELEASE_040_FEATURE_LEVEL})
-  void standbyDoesNotServeLostRecordsIfItsOpenPrecedesTheQueryOfItsTail(int featureLevel) {
-    startClusterAtLevel(featureLevel, 2);
-    String name = findLog(0);
-    openConsumer(name).close();
-    var isDropping = new AtomicBoolean();
-    PuffinClient ownerClient = createClient();
-    PuffinClient standbyClient =
-        createInterceptedClient(
-            request ->
-                isDropping.get()
-                        && (request instanceof GetStatus || request instanceof Subscribe)
-                        && request.toString().contains(name)
-                    ? null
-                    : request);
-    // The segments of the groups' logs are then in partition 1, which loses nothing.
-    waitForResult(ownerClient.openWriter(findLog(1)));
-    waitForResult(standbyClient.openWriter(findLog(1)));
-    Member owner = startMember(ownerClient, name, builder -> builder.setZone("a"));
-    cluster.waitUntil(() -> !owner.group().listServedLogs().isEmpty(), TIMEOUT);
-    Member standby =
-        startMember(ignoreTokens(standbyClient, name), name, builder -> builder.setZone("b"));
-    cluster.waitUntil(() -> standby.group().getMetrics().standbyLogCount() == 1, TIMEOUT);
-    loseWrites(
-        0,
-        () -> {
-          openAndAppend(name, "lost");
-          cluster.runFor(SETTLING_DURATION);
-          isDropping.set(true);
-          owner.process().pause();
-          standby.process().pause();
-          ownerClient.close();
-        });
-    // The tombstone of the lost takeover refuses every open until it expires.
-    cluster.runFor(TIMEOUT);
-    openAndAppend(name, "replacement");
-
-    standby.process().resume();
-    cluster.runFor(Duration.ofSeconds(15));
-    isDropping.set(false);
-
-    assertLostRecordIsNotServed(standby, name);
-  }
-
-  @Test
-  void ownerServesASnapshotFromBeforeARestore() {
-    startCluster(1, 1);
-    var store = new MemorySnapshotStore();
-    UnaryOperator<OwnerGroupBuilder<PayloadList>> configure =
-        builder -> builder.setSnapshotStore(store).setSnapshotIntervalBytes(1);
-    openAndAppend("restored", "first");
-    openAndAppend("restored", "second");
-    startMember(createClient(), "restored", configure);
-    cluster.waitUntil(() -> store.latest.isPresent(), TIMEOUT);
-
-    expectedRecords.clear();
-    startCluster(2, 1);
-    SimulatedProcess process = cluster.createProcess("restore");
-    PuffinClient restoringClient =
-        PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
-            .setFirstSequences(Map.of("restored", 1L))
-            .setLastSourceEpochs(Map.of("restored", 3L))
-            .build(process, cluster.createNetwork(process));
-    LogWriter writer = waitForResult(restoringClient.openWriter("restored"));
-    waitForResult(writer.importRecord("second".getBytes(UTF_8), 1));
-    restoringClient.close();
-    Member owner = startMember(createClient(), "restored", configure);
-
-    cluster.waitUntil(() -> hasFinishedTakeover(owner), TIMEOUT);
-    String payloads = waitForResult(owner.group().readState("restored", state -> state.payloads));
-    assertThat(payloads).isEqualTo("first;second;");
-  }
-
-  /** The owner has taken over as a standby, and so has never loaded the stored snapshot. */
-  @Test
-  void ownerDoesNotTruncateWhileTheStoreKeepsAnotherSnapshot() {
-    startCluster(1, 1);
-    String name = findLog(0);
-    var store = new MemorySnapshotStore();
-    Member owner =
-        startMember(
-            createClient(),
-            name,
-            builder -> builder.setSnapshotStore(store).setSnapshotIntervalBytes(200));
-    cluster.waitUntil(() -> !owner.group().listServedLogs().isEmpty(), TIMEOUT);
-    store.latest = Optional.of(Snapshot.ofState(3, new byte[0]));
-
-    waitForResult(owner.group().submitRequest(name, (_, log) -> log.appendRecord(new byte[500])));
-    cluster.runFor(SETTLING_DURATION);
-    assertThat(getRange(name).startSequenceInclusive()).isZero();
-    assertThat(owner.group().getMetrics().snapshotFailureCount()).isPositive();
-
-    waitForResult(owner.group().submitRequest(name, (_, log) -> log.appendRecord(new byte[5000])));
-    cluster.waitUntil(() -> owner.group().getMetrics().snapshotCount() == 1, TIMEOUT);
-    cluster.runFor(SETTLING_DURATION);
-    assertThat(getRange(name).startSequenceInclusive()).isEqualTo(3);
-  }
-
-  @Test
-  void failedTruncationIsCountedAndRepeated() {
-    startCluster(1, 1);
-    String name = findLog(0);
-    var store = new MemorySnapshotStore();
-    Member owner =
-        startMember(
-            createClient(),
-            name,
-            builder -> builder.setSnapshotStore(store).setSnapshotIntervalBytes(1));
-    cluster.waitUntil(() -> store.latest.isPresent(), TIMEOUT);
-
-    killNodes(List.of("a0", "b0"));
-    cluster.waitUntil(() -> owner.group().getMetrics().snapshotFailureCount() > 0, TIMEOUT);
-    startNodes(nodeIds);
-
-    cluster.runFor(Duration.ofSeconds(30));
-    assertThat(getRange(name).startSequenceInclusive()).isEqualTo(1);
-  }
-
-  /** Stands for a token above the log's epoch, as after the takeover of a third member. */
-  private static PuffinClient ignoreTokens(PuffinClient client, String logName) {
-    return (PuffinClient)
-        Proxy.newProxyInstance(
-            PuffinClient.class.getClassLoader(),
-            new Class<?>[] {PuffinClient.class},
-            (_, method, arguments) ->
-                method.getName().equals("openWriter") && arguments[0].equals(logName)
-                    ? client.openWriter(logName)
-                    : method.invoke(client, arguments));
-  }
-
-  private LogRange getRange(String logName) {
-    return runClient(client -> client.openReader(logName).getRange());
-  }
-
-  private static boolean hasFinishedTakeover(Member member) {
-    OwnerGroup<PayloadList> group = member.group();
-    return !group.listServedLogs().isEmpty() || group.getMetrics().failureCount() > 0;
-  }
-
   private Member startMember(
       PuffinClient client,
       String logName,
@@ -260,7 +111,8 @@ class GroupAfterLossTest extends LossFixture {
   /** The member may refuse the log or rebuild its state. */
   private void assertLostRecordIsNotServed(Member member, String logName) {
     OwnerGroup<PayloadList> group = member.group();
-    cluster.waitUntil(() -> hasFinishedTakeover(member), TIMEOUT);
+    cluster.waitUntil(
+        () -> !group.listServedLogs().isEmpty() || group.getMetrics().failureCount() > 0, TIMEOUT);
     String payloads =
         waitForResult(group.readState(logName, state -> state.payloads).exceptionally(_ -> ""));
     assertThat(payloads).doesNotContain("lost");

@@ -30,11 +30,6 @@ abstract class LossFixture extends RebuildFixture {
   /** The consumer's id before the loss. */
   long consumerId;
 
-  void startClusterAtLevel(int featureLevel, int nodesPerZone) {
-    startCluster(1, nodesPerZone);
-    cluster.changeState(state -> state.withFeatureLevel(featureLevel));
-  }
-
   long openAndAppend(String name, String payload) {
     return runClient(
         client ->
@@ -52,7 +47,7 @@ abstract class LossFixture extends RebuildFixture {
                 interceptRequests(network.connect(address, trafficClass, listener), interceptor));
   }
 
-  static Connection interceptRequests(
+  private static Connection interceptRequests(
       Connection connection, Function<Message, @Nullable Message> interceptor) {
     return (Connection)
         Proxy.newProxyInstance(

@@ -12,20 +12,14 @@ import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.ResetConsumers;
 import io.puffinwal.protocol.message.Result;
-import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.StoreCursorsResponse;
 import io.puffinwal.protocol.message.Subscribe;
-import io.puffinwal.protocol.message.TrustDisks;
-import io.puffinwal.runtime.Network;
-import io.puffinwal.server.admin.AdminClient;
-import io.puffinwal.simulation.cluster.Installations;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.time.Duration;
@@ -45,10 +39,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** R26: readers and deletions after a loss, in combination with other operations. */
 class ReadersAfterLossTest extends LossFixture {
   /** The application has read the lost record by a replay, and follows the log from its end. */
-  @ParameterizedTest
-  @ValueSource(ints = {Release.MIN_FEATURE_LEVEL, Release.RELEASE_040_FEATURE_LEVEL})
-  void tailFailsAfterTheLossOfTheRecordBeforeItsStart(int featureLevel) {
-    startClusterAtLevel(featureLevel, 1);
+  @Test
+  void tailFailsAfterTheLossOfTheRecordBeforeItsStart() {
+    startCluster(1, 1);
     String name = findLog(0);
     openConsumer(name).close();
     List<RecordingSubscriber> tails = new ArrayList<>();
@@ -63,9 +56,9 @@ class ReadersAfterLossTest extends LossFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, false", "5, true", "6, false", "6, true"})
-  void standbyFailsAfterTheLossOfTheRecordBeforeItsStart(int featureLevel, boolean isQueryDelayed) {
-    startClusterAtLevel(featureLevel, 1);
+  @ValueSource(booleans = {false, true})
+  void standbyFailsAfterTheLossOfTheRecordBeforeItsStart(boolean isQueryDelayed) {
+    startCluster(1, 1);
     String name = findLog(0);
     openConsumer(name).close();
     var isDropping = new AtomicBoolean();
@@ -81,46 +74,6 @@ class ReadersAfterLossTest extends LossFixture {
     assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
 
     assertTakeoverFails(standbys.getFirst(), isDropping);
-  }
-
-  @Test
-  void truncationInsideABatchIsRefusedAfterTheLossOfTheEntryThatAnnouncedIt() {
-    startCluster(1, 2);
-    String name = findLog(0);
-    openConsumer(name).close();
-    PuffinClient client = createClient();
-    LogWriter writer = openInPartition(client, 1, name);
-    loseWrites(
-        0,
-        () -> {
-          assertThat(waitForResult(writer.appendBatch(List.of(new byte[1], new byte[1])))).isOne();
-          client.close();
-        });
-
-    LogWriter successor = waitForResult(createClient().openWriter(name));
-
-    assertThat(successor.getSettledEndSequence()).isEqualTo(3);
-    assertThatThrownBy(() -> waitForResult(successor.truncateLog(2)))
-        .hasMessageContaining("inside a batch");
-  }
-
-  /** Only the log's entry is lost, so the node of the tail's segment keeps its connection. */
-  @ParameterizedTest
-  @ValueSource(ints = {Release.MIN_FEATURE_LEVEL, Release.RELEASE_040_FEATURE_LEVEL})
-  void tailFailsAfterTheLossOfATakeoverWhoseRecordItHasDelivered(int featureLevel) {
-    startClusterAtLevel(featureLevel, 2);
-    String name = findLog(0);
-    openConsumer(name).close();
-    RecordingSubscriber tail = startTail(name, 1);
-    loseWrites(
-        0,
-        () -> {
-          appendInPartition(1, name, "lost");
-          cluster.waitUntil(() -> !tail.payloads.isEmpty(), TIMEOUT);
-        });
-
-    assertThat(tail.end).isCompletedExceptionally();
-    assertThat(tail.end.exceptionNow()).hasMessageContaining("has lost");
   }
 
   /** Both histories grant epoch 2 under history number 0. */
@@ -257,7 +210,8 @@ class ReadersAfterLossTest extends LossFixture {
   @ParameterizedTest
   @CsvSource({"5, true", "6, false"})
   void rebuildThatGivesUpADiskResetsCursorsOnlyAtLevel5(int featureLevel, boolean isReset) {
-    startClusterAtLevel(featureLevel, 1);
+    startCluster(1, 1);
+    cluster.changeState(state -> state.withFeatureLevel(featureLevel));
     String name = findLog(0);
     commitAllPages(name);
     cluster.runFor(SETTLING_DURATION);
@@ -270,79 +224,6 @@ class ReadersAfterLossTest extends LossFixture {
 
     assertThat(cluster.getState().consumers().listByName("warehouse")).hasSize(1);
     assertThat(cluster.getState().consumers().droppedIds().contains(oldId)).isEqualTo(isReset);
-  }
-
-  /** A node of release 0.3.1 would execute the statement without resetting the consumers. */
-  @Test
-  void statementAtLevel5IsSentOnlyToAnUpgradedNode() {
-    startClusterAtLevel(Release.MIN_FEATURE_LEVEL, 1);
-    openConsumer("log-").close();
-    nodeIds.forEach(nodeId -> setRelease(nodeId, Installations.OLD_RELEASE));
-    SimulatedProcess process = cluster.createProcess("operator");
-    Network network = cluster.createNetwork(process);
-    List<String> recipients = new ArrayList<>();
-    Network recordingNetwork =
-        (address, trafficClass, listener) ->
-            interceptRequests(
-                network.connect(address, trafficClass, listener),
-                request -> {
-                  if (request instanceof TrustDisks) {
-                    recipients.add(address);
-                  }
-                  return request;
-                });
-    var admin = new AdminClient(process, recordingNetwork, cluster.listEndpoints());
-    var request = new TrustDisks(nodeIds, List.of(), List.of(), false);
-    List<Failure> failures = new ArrayList<>();
-
-    admin.trustDisks(request, _ -> {}, failures::add);
-    cluster.runFor(SETTLING_DURATION);
-    setRelease("c0", Release.CURRENT);
-    admin.trustDisks(request, _ -> {}, failures::add);
-    cluster.runFor(SETTLING_DURATION);
-
-    assertThat(recipients).containsExactly(cluster.getState().getNode("c0").address());
-    assertThat(failures).map(Failure::description).singleElement().asString().contains("Upgrade");
-  }
-
-  /** Restoring the registry stands for a node of release 0.3.1, which leaves it unchanged. */
-  @Test
-  @ExpectedToFail(
-      value = "A cursor of feature level 5 does not identify its record",
-      withExceptions = AssertionError.class)
-  void consumerSkipsNoReplacementAfterAStatementOfThePreviousRelease() {
-    startClusterAtLevel(Release.MIN_FEATURE_LEVEL, 2);
-    String name = findLog(0);
-    LogWriter writer = openInPartition(createClient(), 1, name);
-    commitAllPages(name);
-    ConsumerRegistry registry = cluster.getState().consumers();
-    loseWrites(
-        1,
-        () -> {
-          waitForResult(writer.appendRecord("lost".getBytes(UTF_8)));
-          commitAllPages(name);
-        });
-    cluster.changeState(state -> state.withConsumers(registry));
-    cluster.runFor(SETTLING_DURATION);
-    commitCursorAtLevel5(name, 2);
-
-    appendInPartition(0, name, "replacement");
-
-    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
-  }
-
-  private void commitCursorAtLevel5(String name, long sequence) {
-    var cursor = new StoreCursors.Cursor(LogName.of(name), sequence, 0, 0);
-    for (int zoneIndex = 0; zoneIndex < 3; zoneIndex++) {
-      new RawClient(cluster.getNode(getVoterId(zoneIndex)), "", Release.MIN_FEATURE_LEVEL)
-          .sendRequest(2, new StoreCursors(0, consumerId, List.of(cursor)));
-    }
-    cluster.runFor(SETTLING_DURATION);
-  }
-
-  private void setRelease(String nodeId, Release release) {
-    cluster.changeState(state -> state.withNode(state.getNode(nodeId).withRelease(release)));
-    cluster.runFor(SETTLING_DURATION);
   }
 
   /** An opener of release 0.3.1 sends this request, and returns its writer after a quorum's OK. */
@@ -371,7 +252,8 @@ class ReadersAfterLossTest extends LossFixture {
 
   /** Returns a log whose consumer has committed record 1, which partition 1 has lost. */
   private String loseCommittedRecordAtLevel5() {
-    startClusterAtLevel(Release.MIN_FEATURE_LEVEL, 2);
+    startCluster(1, 2);
+    cluster.changeState(state -> state.withFeatureLevel(Release.MIN_FEATURE_LEVEL));
     String name = findLog(0);
     LogWriter writer = openInPartition(createClient(), 1, name);
     commitAllPages(name);

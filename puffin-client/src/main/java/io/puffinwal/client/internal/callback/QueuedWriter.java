@@ -6,7 +6,6 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.QueueFullException;
-import io.puffinwal.client.ReadPosition;
 import io.puffinwal.client.RecordIterator;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
@@ -143,16 +142,6 @@ final class QueuedWriter implements LogWriter {
   @Override
   public long getSettledEndSequence() {
     return writer.getSettledEndSequence();
-  }
-
-  @Override
-  public boolean containsPosition(ReadPosition position) {
-    return writer.containsPosition(position);
-  }
-
-  @Override
-  public ReadPosition getPosition(long endSequence) {
-    return writer.getPosition(endSequence);
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 public interface LossCheckingSubscriber {
   /**
    * Called before {@code onSubscribe}. {@code lossCheck} is thread-safe, and throws {@code
-   * ClosedException} if the first entry of a later open lacks a record before that position.
+   * ClosedException} if an entry of a later history number lacks a record before that position.
    */
   void setLossCheck(Consumer<MetadataEntry> lossCheck);
 }

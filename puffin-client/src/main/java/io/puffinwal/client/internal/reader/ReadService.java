@@ -438,7 +438,6 @@ public final class ReadService {
   public List<LogRecord> convertRecords(
       LogName name, MetadataEntry entry, Segment segment, RecordBatch batch) {
     long historyNumber = entry.findHistoryNumber(segment.startSequence());
-    long openTimeMillis = entry.findOpening(segment.startSequence()).timeMillis();
     List<LogRecord> records = new ArrayList<>(batch.count());
     batch.copyRecords(
         segment.getId(name).getTimestampBytes(),
@@ -451,8 +450,7 @@ public final class ReadService {
                     timestampMillis,
                     historyNumber,
                     batchIndex,
-                    batchSize,
-                    openTimeMillis)));
+                    batchSize)));
     cluster.getCounters().add(Counters.Name.READ_RECORDS, records.size());
     return Collections.unmodifiableList(records);
   }

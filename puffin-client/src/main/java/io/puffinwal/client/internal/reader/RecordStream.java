@@ -434,7 +434,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     if (view != null && entry.epoch() < latestEntry.epoch()) {
       return false;
     }
-    if (isRecordLost(entry, position)) {
+    if (isRecordLost(entry)) {
       // A consumer decides itself whether it fails, when it starts the next stream.
       fail(
           retainedSubscriber != null
@@ -456,12 +456,9 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     return false;
   }
 
-  /** Thread-safe. {@code entry} is the first of its epoch, and may precede the position's. */
+  /** Thread-safe. An entry of the position's own history number may merely be older. */
   private void checkLoss(MetadataEntry entry) {
-    LogPosition current = position;
-    boolean isEntryLater =
-        current.historyNumber() < entry.getHistoryNumber() || current.epoch() <= entry.epoch();
-    if (isEntryLater && isRecordLost(entry, current)) {
+    if (position.historyNumber() < entry.getHistoryNumber() && isRecordLost(entry)) {
       throw createLossFailure();
     }
   }
@@ -469,7 +466,8 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   /**
    * The histories of a fork can grant one epoch under the same number. Consumers are then reset.
    */
-  private boolean isRecordLost(MetadataEntry entry, LogPosition current) {
+  private boolean isRecordLost(MetadataEntry entry) {
+    LogPosition current = position;
     return !entry.containsPosition(current)
         || entry.hasOtherOpening(latestEntry, current.sequence() - 1);
   }

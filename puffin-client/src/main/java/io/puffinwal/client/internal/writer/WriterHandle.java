@@ -9,7 +9,6 @@ import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
-import io.puffinwal.client.ReadPosition;
 import io.puffinwal.client.RecordIterator;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.StorageFullException;
@@ -21,7 +20,6 @@ import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.OutcomeBacklog;
 import io.puffinwal.client.internal.reader.LogView;
-import io.puffinwal.client.internal.reader.RecordPositions;
 import io.puffinwal.client.internal.reader.ReplayIterator;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
@@ -113,21 +111,6 @@ public final class WriterHandle implements LogWriter {
             settledEndSequence,
             false,
             0);
-  }
-
-  @Override
-  public boolean containsPosition(ReadPosition position) {
-    return RecordPositions.isSettled(openedEntry, position);
-  }
-
-  @Override
-  public ReadPosition getPosition(long endSequence) {
-    if (endSequence < 0 || endSequence > getCommittedEndSequence()) {
-      throw new IllegalArgumentException(
-          "endSequence must be from 0 to the committed end: log=%s endSequence=%d committedEndSequence=%d"
-              .formatted(name, endSequence, getCommittedEndSequence()));
-    }
-    return RecordPositions.findPosition(openedEntry, endSequence);
   }
 
   @Override
