@@ -296,6 +296,25 @@ tests:
           - {labels: '{alertname="PuffinReplicaLimitNear"}', value: 1}
           - {labels: '{alertname="PuffinStorageAlmostFull"}', value: 1}
           - {labels: '{alertname="PuffinStorageFull"}', value: 1}
+  - name: one quota fills up, and another refuses briefly
+    interval: 15s
+    input_series:
+      - *up_a1
+      - *member_a1
+      - {series: 'puffin_quota_used_ratio{job="puffin",instance="a1",log_prefix="a/"}', values: 0.5x7 0.95x31 1x40}
+      - {series: 'puffin_quota_refusals_total{job="puffin",instance="a1",log_prefix="a/"}', values: 0x39 0+15x40}
+      - {series: 'puffin_quota_refusals_total{job="puffin",instance="a1",log_prefix="b/"}', values: 0x7 50x72}
+    promql_expr_test:
+      - {expr: *ever_fired, eval_time: 6m, exp_samples: []}
+      - expr: *firing
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="PuffinQuotaNearlyUsed"}', value: 1}
+      - expr: *firing
+        eval_time: 17m
+        exp_samples:
+          - {labels: '{alertname="PuffinQuotaExceeded"}', value: 1}
+          - {labels: '{alertname="PuffinQuotaNearlyUsed"}', value: 1}
   - name: one consumer stops, and another lags briefly
     interval: 15s
     input_series:

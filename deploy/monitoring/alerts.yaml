@@ -188,6 +188,20 @@ groups:
         annotations:
           summary: Logs have reached their limit on retained bytes, and their appends are refused.
           action: Run `puffin log top` to name them. Truncate them, advance their consumers or raise the limit.
+      - alert: PuffinQuotaNearlyUsed
+        expr: max by (log_prefix) (puffin_quota_used_ratio) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The logs under "{{ $labels.log_prefix }}" use over 90% of their quota of space or logs on some node.
+          action: Run `puffin log top` with that prefix. Truncate or delete logs, advance their consumers or raise the quota.
+      - alert: PuffinQuotaExceeded
+        expr: sum by (log_prefix) (rate(puffin_quota_refusals_total[1m])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Nodes keep refusing appends or new logs under "{{ $labels.log_prefix }}" for its quota.
+          action: The writers' errors name the limit. Truncate or delete logs, slow the writers down or raise the quota.
       - alert: PuffinConfigReloadFailing
         expr: puffin_config_reload_failing == 1
         for: 5m

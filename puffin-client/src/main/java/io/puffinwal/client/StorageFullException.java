@@ -4,10 +4,11 @@ import io.puffinwal.protocol.text.Units;
 
 /**
  * The log's replicas have no disk space or memory for new records, or the log has reached the
- * nodes' limit on its retained bytes. Truncation still works, accepted appends stay pending, and
- * appends resume when space is available.
+ * nodes' limit on its retained bytes or a {@linkplain QuotaExceededException quota}. Truncation
+ * still works, accepted appends stay pending, and appends resume when space is available.
  */
-public final class StorageFullException extends BackpressureException {
+public sealed class StorageFullException extends BackpressureException
+    permits QuotaExceededException {
   private static final long serialVersionUID = 1;
 
   /** Creates the failure for an append to {@code logName}. */
@@ -23,5 +24,9 @@ public final class StorageFullException extends BackpressureException {
     super(
         "Log has reached its limit: log=%s maxRetainedBytes=%s. Truncate it, advance or drop a consumer that holds its records, or raise the limit."
             .formatted(logName, Units.formatByteSize(limitBytes)));
+  }
+
+  StorageFullException(String logName, String logPrefix, String limit) {
+    super("Quota is exceeded: log=%s logPrefix=\"%s\" %s".formatted(logName, logPrefix, limit));
   }
 }

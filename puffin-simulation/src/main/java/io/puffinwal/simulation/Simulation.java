@@ -1,6 +1,7 @@
 package io.puffinwal.simulation;
 
 import io.puffinwal.protocol.Wire;
+import io.puffinwal.server.quota.Quota;
 import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.Installations;
@@ -84,7 +85,26 @@ public final class Simulation {
             : 0;
     scheduler.writeTrace("consumers may hold bytes:", maxHeldBytes);
     limits =
-        new RetentionLimits(Map.of(), (double) maxHeldBytes / settings.store().capacityBytes());
+        new RetentionLimits(
+            Map.of(),
+            (double) maxHeldBytes / settings.store().capacityBytes(),
+            drawQuotas(new RandomSource(Wire.mixBits(~seed))));
+    scheduler.writeTrace("quotas:", limits.quotas());
+  }
+
+  /** One quota covers the first log of the workload, or all of them. */
+  private List<Quota> drawQuotas(RandomSource quotaRandom) {
+    if (!quotaRandom.drawChance(0.2)) {
+      return List.of();
+    }
+    return List.of(
+        new Quota(
+            quotaRandom.drawChance(0.5) ? "log" : "log0",
+            quotaRandom.pickInt(0, 1, 1, 10),
+            quotaRandom.pickInt(0, 0, 1, 2),
+            quotaRandom.drawChance(0.6)
+                ? quotaRandom.drawLogUniform(100, profile.getPayloadBudgetBytes() / 4)
+                : 0));
   }
 
   /** Runs {@code seed} on the calling thread. {@code traceOutput} receives every event's line. */

@@ -1,6 +1,7 @@
 package io.puffinwal.protocol.message;
 
 import io.puffinwal.protocol.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's durable state after an {@link Append}. {@code acknowledged} (R5) is valid with every
@@ -11,6 +12,7 @@ import io.puffinwal.protocol.Position;
  *     retained bytes if that is the cause; otherwise 0
  * @param isFull whether the node lacks the space for this segment's live records, whatever the
  *     result. A relay for a reader succeeds nevertheless
+ * @param exceededQuota like {@code exceededLimitBytes}, if a quota is the cause
  */
 public record AppendResponse(
     @Field(1) Result result,
@@ -20,7 +22,8 @@ public record AppendResponse(
     @Field(5) Position acknowledged,
     @Field(6) boolean hasSubscribers,
     @Field(7) long exceededLimitBytes,
-    @Field(8) boolean isFull)
+    @Field(8) boolean isFull,
+    @Field(73) @Nullable ExceededQuota exceededQuota)
     implements Message {
   /** Creates a response that names no limit. */
   public AppendResponse(
@@ -30,6 +33,6 @@ public record AppendResponse(
       long promisedEpoch,
       Position acknowledged,
       boolean hasSubscribers) {
-    this(result, memberId, generation, promisedEpoch, acknowledged, hasSubscribers, 0, false);
+    this(result, memberId, generation, promisedEpoch, acknowledged, hasSubscribers, 0, false, null);
   }
 }

@@ -142,10 +142,11 @@ public final class ConfigReloader {
     storeSettings();
     onChange.accept(rules);
     LOGGER.info(
-        "Reloaded {}: accessRuleCount={} limitCount={}. Other keys take effect at the next start",
+        "Reloaded {}: accessRuleCount={} limitCount={} quotaCount={}. Other keys take effect at the next start",
         initial.source().file(),
         rules.accessRules().size(),
-        rules.limits().maxBytesByPrefix().size());
+        rules.limits().maxBytesByPrefix().size(),
+        rules.limits().quotas().size());
   }
 
   /**

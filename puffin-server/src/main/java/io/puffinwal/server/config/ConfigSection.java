@@ -180,6 +180,16 @@ final class ConfigSection {
     return getValue(key, text -> file.toAbsolutePath().resolveSibling(requireNotBlank(text)));
   }
 
+  /** Returns the key {@code logPrefix} of a list's item. */
+  String getLogPrefix() {
+    String logPrefix = getValue("logPrefix", text -> text);
+    if (logPrefix.endsWith("*")) {
+      throw createError(
+          "logPrefix", "a prefix has no wildcards; remove the '*', and write \"\" for all logs");
+    }
+    return logPrefix;
+  }
+
   /** Returns the mappings in the list at {@code key}, each limited to {@code itemKeys}. */
   List<ConfigSection> getSections(String key, List<String> itemKeys) {
     Value value = values.get(key);

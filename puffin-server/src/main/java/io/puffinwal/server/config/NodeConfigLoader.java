@@ -51,6 +51,7 @@ public final class NodeConfigLoader {
           "tls.nodePrincipalPrefix",
           "access",
           "limits",
+          "quotas",
           "audit.directory",
           "audit.capacity",
           "consumers.maxHeldShare",
@@ -213,7 +214,7 @@ public final class NodeConfigLoader {
           "'%s' starts with tls.nodePrincipalPrefix, so it is a node's, which takes no rules"
               .formatted(principal));
     }
-    String logPrefix = readLogPrefix(rule);
+    String logPrefix = rule.getLogPrefix();
     return new AccessRule(
         principal, rule.getValue("right", NodeConfigLoader::parseRight), logPrefix);
   }
@@ -221,7 +222,7 @@ public final class NodeConfigLoader {
   private RetentionLimits readLimits() {
     Map<String, Long> maxBytesByPrefix = new HashMap<>();
     for (ConfigSection limit : root.getSections("limits", LIMIT_KEYS)) {
-      String logPrefix = readLogPrefix(limit);
+      String logPrefix = limit.getLogPrefix();
       long maxBytes = limit.getValue("maxRetainedBytes", Units::parseByteSize);
       if (maxBytes == 0) {
         throw limit.createError("maxRetainedBytes", "must be greater than 0");
@@ -232,7 +233,8 @@ public final class NodeConfigLoader {
     }
     return new RetentionLimits(
         maxBytesByPrefix,
-        root.findValue("consumers.maxHeldShare", NodeConfigLoader::parseShare).orElse(0.0));
+        root.findValue("consumers.maxHeldShare", NodeConfigLoader::parseShare).orElse(0.0),
+        QuotaConfig.readQuotas(root));
   }
 
   /** The sign is required, so that the beginning of a value is not a lower cap. */
@@ -241,15 +243,6 @@ public final class NodeConfigLoader {
       throw new IllegalArgumentException("'" + text + "' is not a percentage from 1% to 99%");
     }
     return Integer.parseInt(text.replace("%", "")) / 100.0;
-  }
-
-  private static String readLogPrefix(ConfigSection rule) {
-    String logPrefix = rule.getValue("logPrefix", text -> text);
-    if (logPrefix.endsWith("*")) {
-      throw rule.createError(
-          "logPrefix", "a prefix has no wildcards; remove the '*', and write \"\" for all logs");
-    }
-    return logPrefix;
   }
 
   private NodeSettings readNodeSettings(String listenAddress) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.puffinwal.runtime.InputFiles;
 import io.puffinwal.server.access.AccessRule;
+import io.puffinwal.server.quota.Quota;
 import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.storage.disk.FileDisk;
 import io.puffinwal.storage.disk.OwnerOnlyFiles;
@@ -35,12 +36,13 @@ public final class TruncationGuard {
   private static final String CAP_KEY = "consumers.maxHeldShare";
   private static final String LIMIT_LABEL = "the limit for logPrefix=";
   private static final String LIMIT_SIZE_LABEL = "the size of the limit for logPrefix=";
+  private static final String QUOTA_LABEL = "the quota for logPrefix=";
   private static final String RULE_LABEL = "the rule for principal=";
   private static final String END_MARKER_ADVICE = "end the file with the line '...'";
 
   /** The keys and sections whose absence removes a restriction, or every client's rights. */
   private static final List<String> GUARDED_KEYS =
-      List.of("tls", "zookeeper.tls", "zookeeper.secretFile", "access", CAP_KEY);
+      List.of("tls", "zookeeper.tls", "zookeeper.secretFile", "access", "quotas", CAP_KEY);
 
   private final Path directory;
   private SortedSet<String> storedSettings;
@@ -99,14 +101,34 @@ public final class TruncationGuard {
           hasSizes
               ? describeLimitSize(config.limits(), logPrefix)
               : LIMIT_LABEL + quoteValue(logPrefix));
-      SortedSet<String> settings = listSettings(config);
-      for (String setting : acceptedSettings) {
-        if (setting.startsWith(LIMIT_LABEL) && !settings.contains(setting)) {
-          throw root.createError(
-              "limits",
-              "the file ends in this list and lacks %s, so it may be incomplete. To remove that limit, %s"
-                  .formatted(setting, END_MARKER_ADVICE));
-        }
+      checkListEnd(config, root, "limits", LIMIT_LABEL);
+    }
+  }
+
+  /**
+   * Throws ConfigException if a quota, or one of its limits, may have been cut off or shortened.
+   */
+  private void checkQuotas(NodeConfig config, ConfigSection root) {
+    if (root.isUnterminated("quotas")) {
+      ConfigSection lastQuota = root.getSections("quotas", QuotaConfig.KEYS).getLast();
+      // The beginning of a size or a percentage is invalid.
+      checkTerminated(lastQuota, "logPrefix");
+      checkTerminated(lastQuota, QuotaConfig.LOG_COUNT_KEY);
+      checkListEnd(config, root, "quotas", QUOTA_LABEL);
+    }
+  }
+
+  /**
+   * Requires each accepted setting with {@code label} of a file that ends in the list {@code key}.
+   */
+  private void checkListEnd(NodeConfig config, ConfigSection root, String key, String label) {
+    SortedSet<String> settings = listSettings(config);
+    for (String setting : acceptedSettings) {
+      if (setting.startsWith(label) && !settings.contains(setting)) {
+        throw root.createError(
+            key,
+            "the file ends in this list and lacks %s, so it may be incomplete. To remove that limit, %s"
+                .formatted(setting, END_MARKER_ADVICE));
       }
     }
   }
@@ -119,6 +141,7 @@ public final class TruncationGuard {
   void acceptConfig(NodeConfig config) {
     ConfigSection root = NodeConfigLoader.parseRoot(config.source());
     checkLimits(config, root);
+    checkQuotas(config, root);
     checkLastValue(config, root);
     GUARDED_KEYS.forEach(key -> checkKey(root, key));
     acceptedSettings = listSettings(config);
@@ -186,7 +209,13 @@ public final class TruncationGuard {
   }
 
   private void checkGrant(ConfigSection section, String key, String grant) {
-    if (section.isUnterminated(key) && !acceptedSettings.contains(grant)) {
+    if (!acceptedSettings.contains(grant)) {
+      checkTerminated(section, key);
+    }
+  }
+
+  private static void checkTerminated(ConfigSection section, String key) {
+    if (section.isUnterminated(key)) {
       throw section.createError(
           key,
           "the file ends in this value without a final line break, so it may be incomplete. If it is complete, add a line break or quote the value");
@@ -196,7 +225,7 @@ public final class TruncationGuard {
   private void checkKey(ConfigSection root, String key) {
     boolean isPresent = root.hasKey(key) || root.hasSection(key);
     if (acceptedSettings.contains(key) && !isPresent && !root.hasEndMarker()) {
-      boolean isList = key.equals("limits") || key.equals("access");
+      boolean isList = List.of("limits", "quotas", "access").contains(key);
       throw root.createError(
           key,
           "this key was set and is now missing, so the file may be incomplete. To remove it, "
@@ -224,6 +253,12 @@ public final class TruncationGuard {
       settings.add("limits");
       settings.add(LIMIT_LABEL + quoteValue(logPrefix));
       settings.add(describeLimitSize(limits, logPrefix));
+    }
+    for (Quota quota : limits.quotas()) {
+      settings.add("quotas");
+      QuotaConfig.listLimitKeys(quota)
+          .forEach(
+              key -> settings.add(QUOTA_LABEL + quoteValue(quota.logPrefix()) + " with " + key));
     }
     return settings;
   }

@@ -17,6 +17,7 @@ import io.puffinwal.server.lifecycle.KeptCopies;
 import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
+import io.puffinwal.server.quota.QuotaUsage;
 import io.puffinwal.server.replica.RepairStatus;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreStatistics;
@@ -127,6 +128,7 @@ public final class NodeCollector {
                       ConsumerRegistration::isExpired,
                       Boolean::logicalOr)),
           isExpired -> isExpired ? 1 : 0);
+      collectQuotas(builder, gauges.usageByQuotaPrefix());
       collectRepair(builder, gauges.repair());
       collectCluster(builder, gauges);
     }
@@ -205,6 +207,36 @@ public final class NodeCollector {
         "waiting_responses", "Responses awaiting a group commit", gauges.waitingResponseCount());
     builder.addGauge(
         "journal_backlog_bytes", "Bytes written but not durable", gauges.journalBacklogBytes());
+  }
+
+  private static void collectQuotas(SnapshotBuilder builder, Map<String, QuotaUsage> usage) {
+    String label = "log_prefix";
+    builder.addGauges(
+        "quota_used_ratio",
+        "Space or logs, as a fraction of the quota",
+        label,
+        usage,
+        QuotaUsage::usedRatio);
+    builder.addGauges(
+        "quota_retained_bytes",
+        "Retained records of the quota's logs",
+        label,
+        usage,
+        QuotaUsage::retainedBytes);
+    builder.addGauges(
+        "quota_logs", "Logs that count for the quota", label, usage, QuotaUsage::logCount);
+    builder.addCounters(
+        "quota_appended_bytes",
+        "Records appended to the quota's logs",
+        label,
+        usage,
+        QuotaUsage::appendedBytes);
+    builder.addCounters(
+        "quota_refusals",
+        "Appends and opens refused for the quota",
+        label,
+        usage,
+        QuotaUsage::refusalCount);
   }
 
   private void collectRepair(SnapshotBuilder builder, RepairStatus repair) {

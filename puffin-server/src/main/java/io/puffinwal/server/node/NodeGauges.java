@@ -6,6 +6,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ClientGroup;
 import io.puffinwal.server.hold.HeldSpace;
+import io.puffinwal.server.quota.QuotaUsage;
 import io.puffinwal.server.replica.RepairStatus;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public record NodeGauges(
     int waitingResponseCount,
     long journalBacklogBytes,
     int refusedLogCount,
+    Map<String, QuotaUsage> usageByQuotaPrefix,
     Map<String, HeldSpace> heldSpaceByConsumer) {
   /**
    * Counts the partitions that lack a majority of voters. Where {@code localNodeId} votes, its

@@ -1,6 +1,7 @@
 package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.ExceededQuota;
 import org.jspecify.annotations.Nullable;
 
 /** A decision of the {@link AdmissionPolicy}. */
@@ -15,6 +16,8 @@ public sealed interface Admission {
     HEAP,
     /** The retained bytes of one log. */
     LOG_LIMIT,
+    /** The space or the rate of the log's quota. */
+    QUOTA,
     /** R7: every quorum includes a full peer. */
     QUORUM
   }
@@ -23,14 +26,15 @@ public sealed interface Admission {
    * Why live records are refused.
    *
    * @param limitBytes the limit on the log's retained bytes, here or on a full peer, or 0
+   * @param quota the exceeded quota, here or on a full peer
    */
-  record Cause(Resource resource, long limitBytes) {
-    static final Cause DISK = new Cause(Resource.DISK, 0);
-    static final Cause VOLUME = new Cause(Resource.VOLUME, 0);
-    static final Cause HEAP = new Cause(Resource.HEAP, 0);
+  record Cause(Resource resource, long limitBytes, @Nullable ExceededQuota quota) {
+    static final Cause DISK = new Cause(Resource.DISK, 0, null);
+    static final Cause VOLUME = new Cause(Resource.VOLUME, 0, null);
+    static final Cause HEAP = new Cause(Resource.HEAP, 0, null);
 
     public static Cause ofFullPeer(AppendResponse response) {
-      return new Cause(Resource.QUORUM, response.exceededLimitBytes());
+      return new Cause(Resource.QUORUM, response.exceededLimitBytes(), response.exceededQuota());
     }
 
     /** Returns the value of {@link AppendResponse#isFull}. */
@@ -40,7 +44,7 @@ public sealed interface Admission {
 
     /** Returns true if this names a limit of the configuration, which the writer should learn. */
     public boolean isConfigured() {
-      return limitBytes != 0;
+      return limitBytes != 0 || quota != null;
     }
   }
 

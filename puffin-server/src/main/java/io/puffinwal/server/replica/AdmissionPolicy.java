@@ -3,10 +3,12 @@ package io.puffinwal.server.replica;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.ExceededQuota;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.server.quota.QuotaAccount;
 import io.puffinwal.server.replica.Admission.Cause;
 import io.puffinwal.server.replica.Admission.Resource;
 import io.puffinwal.storage.LogStore;
@@ -60,13 +62,20 @@ public final class AdmissionPolicy {
   private final ReplicaTable table;
   private final LogStore store;
   private final ReplicaLimit heap;
+  private final QuotaTable quotas;
   private final LongSupplier nanoClock;
   private final Map<String, Long> warnedGenerationsByProblem = new HashMap<>();
 
-  AdmissionPolicy(ReplicaTable table, LogStore store, ReplicaLimit heap, LongSupplier nanoClock) {
+  AdmissionPolicy(
+      ReplicaTable table,
+      LogStore store,
+      ReplicaLimit heap,
+      QuotaTable quotas,
+      LongSupplier nanoClock) {
     this.table = table;
     this.store = store;
     this.heap = heap;
+    this.quotas = quotas;
     this.nanoClock = nanoClock;
   }
 
@@ -88,7 +97,12 @@ public final class AdmissionPolicy {
   /** Returns the limit of this node that the segment's live records exceed, or null. */
   private @Nullable Cause findLiveCause(QuorumLogId id, @Nullable Replica replica) {
     if (replica != null && replica.exceededLimitBytes != 0) {
-      return new Cause(Resource.LOG_LIMIT, replica.exceededLimitBytes);
+      return new Cause(Resource.LOG_LIMIT, replica.exceededLimitBytes, null);
+    }
+    ExceededQuota quota =
+        replica == null ? null : findExceededQuota(replica, nanoClock.getAsLong());
+    if (quota != null) {
+      return new Cause(Resource.QUOTA, 0, quota);
     }
     // A log can leave a full node only after its sent records are committed (R11).
     boolean mayUseReserve = replica != null && replica.isDraining && !store.isReserveExhausted();
@@ -96,6 +110,10 @@ public final class AdmissionPolicy {
       return Cause.DISK;
     }
     return refusesFirstRecord(id, ReplicaTable.getStateOrEmpty(replica)) ? Cause.HEAP : null;
+  }
+
+  private static @Nullable ExceededQuota findExceededQuota(Replica segment, long nowNanos) {
+    return segment.quota == null ? null : segment.quota.findExceededLimit(nowNanos);
   }
 
   /** A log whose tail cannot be completed cannot be truncated, so only the volume limits it. */
@@ -135,6 +153,16 @@ public final class AdmissionPolicy {
         && !refusesFirstRecord(segment.getId(), segment.getState());
   }
 
+  /** Returns true if the live path must call {@link #admitsQuota}, and charge what it stores. */
+  boolean hasQuotas() {
+    return !quotas.isEmpty();
+  }
+
+  /** Returns false if the live records of {@code segment} exceed its quota. */
+  boolean admitsQuota(Replica segment, long nowNanos) {
+    return findExceededQuota(segment, nowNanos) == null;
+  }
+
   private boolean refusesFirstRecord(QuorumLogId id, ReplicaState state) {
     boolean isRefused = heap.refusesRecords(id, state);
     if (isRefused) {
@@ -168,17 +196,23 @@ public final class AdmissionPolicy {
    * Records that this node has refused the writer's own records. Retries at the same {@code
    * commitEnd} do not count, because a blocked writer sends no new record until it finds space.
    */
-  void recordWriterRefusal(Replica segment, long commitEnd) {
+  void recordWriterRefusal(Replica segment, long commitEnd, boolean isForQuota) {
+    if (isForQuota && segment.quota != null) {
+      segment.quota.recordRefusal();
+    }
     if (segment.refusedCommitEnd != (int) commitEnd) {
       segment.refusedCommitEnd = (int) commitEnd;
       segment.lastWriterRefusalNanos = nanoClock.getAsLong();
     }
   }
 
-  /** Counts {@code storedBytes} against the reserve if the node is full for {@code segment}. */
-  void recordAppend(Replica segment, boolean isFull, int storedBytes) {
+  /** Charges the {@code storedBytes} of an append to the reserve and the quota that it has used. */
+  void recordAppend(Source source, Replica segment, boolean isFull, int storedBytes) {
     segment.excessBytes =
         isFull ? Math.min(segment.excessBytes + storedBytes, Limits.MAX_TAIL_BYTES) : 0;
+    if (segment.quota != null && source != Source.RECOVERY) {
+      segment.quota.recordAppend(storedBytes);
+    }
   }
 
   /** Returns true if a writer's binding may create a replica. */
@@ -227,7 +261,8 @@ public final class AdmissionPolicy {
             && table.getReplicaCount() >= MIN_DISK_LIMITED_REPLICA_COUNT
             && store.isReserveExhausted();
     if (!(isHeapFull || isDiskFull) || table.findReplica(id) != null) {
-      return null;
+      // A seal that reserves an end belongs to the recovery of an existing entry (R25).
+      return isNewLog && ((Seal) request).reservedEnd() == 0 ? reserveLog(id) : null;
     }
     String heapProblem = isNewLog ? "Too many logs" : "Too many segments";
     String problem = isHeapFull ? heapProblem : "No space for a new log";
@@ -240,6 +275,23 @@ public final class AdmissionPolicy {
       LOGGER.warn(description);
     }
     return Failure.ofUnavailable(description);
+  }
+
+  /** Returns the refusal of an open that would create a log beyond its quota, or null. */
+  private @Nullable Failure reserveLog(QuorumLogId id) {
+    QuotaAccount account = quotas.findAccount(id.name());
+    Replica metadataLog = account == null ? null : table.findReplica(id);
+    if (account == null || (metadataLog != null && QuotaTable.isExistingLog(metadataLog))) {
+      return null;
+    }
+    ExceededQuota quota = account.reserveLog(id.name(), nanoClock.getAsLong());
+    if (quota == null) {
+      return null;
+    }
+    account.recordRefusal();
+    return Failure.ofUnavailable(
+        "Quota is exceeded: logPrefix=\"%s\" %s"
+            .formatted(quota.logPrefix(), quota.describeLimit()));
   }
 
   private void logHeapRefusal(String problem) {

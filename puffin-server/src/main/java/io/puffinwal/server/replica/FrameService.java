@@ -14,6 +14,7 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,12 +113,15 @@ final class FrameService {
         intactEnd = resolved.verifyRecords(frame, entry);
       }
       if (isLive && entry > liveEnd) {
-        liveEnd = findLiveEnd(frame, entry, intactEnd);
+        liveEnd = findLiveEnd(frame, resolved, entry, intactEnd);
       }
       if (entry < liveEnd) {
         int storedEnd =
             logs.appendEntries(frame, resolved.getHandles(), entry, liveEnd, committedCounts);
         resolved.recordAppends(frame, entry, storedEnd, committedCounts, context.metrics());
+        if (policy.hasQuotas()) {
+          chargeQuotas(frame, resolved, entry, storedEnd);
+        }
         if (resolved.hasSubscribers() && hasSpaceForPushes()) {
           resolved.copyRecords(frame, entry, storedEnd);
         }
@@ -136,12 +140,26 @@ final class FrameService {
   }
 
   /** Returns the first of the entries [startEntry, endEntry) that needs the general rules. */
-  private static int findLiveEnd(AppendFrame frame, int startEntry, int endEntry) {
-    int entry = startEntry;
-    while (entry < endEntry && !frame.mayEndInsideBatch(entry)) {
-      entry++;
+  private int findLiveEnd(AppendFrame frame, ResolvedFrame resolved, int startEntry, int endEntry) {
+    boolean hasQuotas = policy.hasQuotas();
+    long nowNanos = hasQuotas ? context.loop().getNanoTime() : 0;
+    for (int entry = startEntry; entry < endEntry; entry++) {
+      Replica segment = hasQuotas ? streams.findReplica(resolved.getHandles()[entry]) : null;
+      if (frame.mayEndInsideBatch(entry)
+          || (segment != null && !policy.admitsQuota(segment, nowNanos))) {
+        return entry;
+      }
     }
-    return entry;
+    return endEntry;
+  }
+
+  private void chargeQuotas(
+      AppendFrame frame, ResolvedFrame resolved, int startEntry, int endEntry) {
+    for (int entry = startEntry; entry < endEntry; entry++) {
+      QuotaTable.chargeAppend(
+          Objects.requireNonNull(streams.findReplica(resolved.getHandles()[entry])),
+          frame.getRecordOffset(entry + 1) - frame.getRecordOffset(entry));
+    }
   }
 
   private void executeEntry(

@@ -96,7 +96,8 @@ public final class ReplicaService {
         Append append = frame.expandEntry(entry, replica.getId());
         AppendResponse response = executeAppend(session, replica, append, admission, Source.LIVE);
         if (response.result() == Result.FULL) {
-          policy.recordWriterRefusal(replica, append.commit().end());
+          policy.recordWriterRefusal(
+              replica, append.commit().end(), response.exceededQuota() != null);
         }
         return response.result() == Result.OK ? null : response;
       }
@@ -262,7 +263,7 @@ public final class ReplicaService {
     }
     Replica replica = table.store(id, existing, previous, state, records);
     if (replica != null) {
-      policy.recordAppend(replica, isFull, records.getSizeBytes());
+      policy.recordAppend(source, replica, isFull, records.getSizeBytes());
     }
     ReplicaAudit.auditAppend(session, append, previous, state);
     metrics.recordAppend(records.count(), records.getSizeBytes());
@@ -275,7 +276,8 @@ public final class ReplicaService {
         replica == null ? Position.ZERO : replica.getAcknowledged(state),
         replica != null && replica.isObserved(),
         cause == null ? 0 : cause.limitBytes(),
-        isFull);
+        isFull,
+        cause == null ? null : cause.quota());
   }
 
   private static RecordBatch selectNewRecords(

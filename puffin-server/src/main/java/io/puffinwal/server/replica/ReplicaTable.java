@@ -53,6 +53,7 @@ public final class ReplicaTable {
   private final LogStore store;
   private final DeletedLogTable deletedLogs;
   private final ReplicaLimit limit;
+  private final QuotaTable quotas;
   private final AdmissionPolicy admission;
   private final String nodeId;
   private final int zoneIndex;
@@ -79,7 +80,8 @@ public final class ReplicaTable {
       ClusterState state,
       SessionLimits limits) {
     limit = new ReplicaLimit(this, limits);
-    admission = new AdmissionPolicy(this, store, limit, loop::getNanoTime);
+    quotas = new QuotaTable(loop, store, partitions);
+    admission = new AdmissionPolicy(this, store, limit, quotas, loop::getNanoTime);
     this.deletedLogs = deletedLogs;
     this.store = store;
     nodeId = store.getNodeId();
@@ -197,6 +199,10 @@ public final class ReplicaTable {
 
   public AdmissionPolicy getAdmissionPolicy() {
     return admission;
+  }
+
+  public QuotaTable getQuotas() {
+    return quotas;
   }
 
   public ReplicaLimit getLimit() {
@@ -411,6 +417,7 @@ public final class ReplicaTable {
       updateLivePath(replica);
     }
     limit.recordTransition(id, existing == null ? ReplicaState.EMPTY : previous, state);
+    QuotaTable.updateCharge(replica);
     replica.updateLeaseBit(state);
     replica.getPartition().getDigests().recordTransition(id, previous, state);
     if (id.isMetadataLog()) {
@@ -443,6 +450,7 @@ public final class ReplicaTable {
       replica.getPartition().getDigests().recordTransition(id, replica.getState(), state);
       limit.recordTransition(id, replica.getState(), state);
       store.write(replica.getLog(), state, records);
+      QuotaTable.updateCharge(replica);
       updateMissingCount(replica);
       metadataLogListener.accept(replica);
       truncationListener.accept(replica);
@@ -495,6 +503,7 @@ public final class ReplicaTable {
   /** Forgets {@code replica}, including its promise or tombstone. */
   public void remove(Replica replica) {
     replica.isRemoved = true;
+    QuotaTable.updateCharge(replica);
     limit.recordTransition(replica.getId(), replica.getState(), ReplicaState.EMPTY);
     removalListener.accept(replica);
     if (segmentListener != null && !replica.getId().isMetadataLog()) {
@@ -528,6 +537,7 @@ public final class ReplicaTable {
     Partition partition = getPartition(log.getId().partition());
     Replica replica = new Replica(log, partition);
     replica.progressListener = observer == null ? null : observer.findProgressListener(log.getId());
+    replica.quota = quotas.findAccount(log.getId().name());
     replicasById.put(log.getId(), replica);
     partition.getDigests().addReplica(replica);
     partition.replicas.put(log.getId(), replica);

@@ -94,6 +94,7 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
   public void setLimits(RetentionLimits newLimits) {
     if (!newLimits.equals(limits)) {
       limits = newLimits;
+      context.table().getQuotas().setQuotas(limits.quotas());
       for (Partition partition : context.table().getPartitions()) {
         context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, () -> applyLimits(partition));
       }

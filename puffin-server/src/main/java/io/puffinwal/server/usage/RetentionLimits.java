@@ -1,19 +1,29 @@
 package io.puffinwal.server.usage;
 
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.server.quota.Quota;
+import java.util.List;
 import java.util.Map;
 
 /**
- * Limits on the retained bytes of each log. The longest matching prefix applies.
+ * The limits that a running node reloads. The longest matching prefix applies.
  *
- * @param maxBytesByPrefix positive values; the empty prefix matches every log
+ * @param maxBytesByPrefix the retained bytes of each log, as positive values; the empty prefix
+ *     matches every log
  * @param maxHeldShare the share of a node that one consumer may hold, or 0 without a cap
  */
-public record RetentionLimits(Map<String, Long> maxBytesByPrefix, double maxHeldShare) {
+public record RetentionLimits(
+    Map<String, Long> maxBytesByPrefix, double maxHeldShare, List<Quota> quotas) {
   public static final RetentionLimits NONE = new RetentionLimits(Map.of(), 0);
 
   public RetentionLimits {
     maxBytesByPrefix = Map.copyOf(maxBytesByPrefix);
+    quotas = List.copyOf(quotas);
+  }
+
+  /** Creates limits without quotas. */
+  public RetentionLimits(Map<String, Long> maxBytesByPrefix, double maxHeldShare) {
+    this(maxBytesByPrefix, maxHeldShare, List.of());
   }
 
   /** Held records count only without a cap, so that with one no consumer can stop appends. */

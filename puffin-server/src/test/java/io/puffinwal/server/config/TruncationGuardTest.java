@@ -47,6 +47,15 @@ class TruncationGuardTest {
           TLS,
           ACCESS,
           LIMITS,
+          """
+          quotas:
+          - {logPrefix: a/, maxSpaceShare: 20%}
+          - maxBytesPerSecondPerNode: 10MiB
+            logPrefix: b/c
+          - logPrefix: c/
+            maxSpaceShare: 25%
+            maxLogsPerNode: 5000
+          """,
           "zookeeper.secretFile: secret\n",
           "zookeeper.tls: {keyStoreFile: z.pem, trustStoreFile: z.crt}\n");
 

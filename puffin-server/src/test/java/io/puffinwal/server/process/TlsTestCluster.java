@@ -147,6 +147,7 @@ final class TlsTestCluster implements AutoCloseable {
         certificateFile: tls/puffin-node-%1$s.pem
         privateKeyFile: tls/puffin-node-%1$s.pem
         trustedCertificatesFile: tls/ca.crt
+      quotas: [{logPrefix: team/, maxSpaceShare: 50%%}]
       access:
         - {principal: prometheus, right: read, logPrefix: no-logs/}
         - {principal: ledger, right: write, logPrefix: ledger/}

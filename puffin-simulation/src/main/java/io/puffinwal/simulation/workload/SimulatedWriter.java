@@ -8,6 +8,7 @@ import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.QuotaExceededException;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.internal.writer.WriterHandle;
@@ -152,6 +153,8 @@ public final class SimulatedWriter {
           e instanceof StorageFullException
               ? RarePath.APPEND_STORAGE_FULL
               : RarePath.APPEND_BACKPRESSURE);
+      client.oracle.countPathIf(
+          e instanceof QuotaExceededException, RarePath.APPEND_QUOTA_EXCEEDED);
       return List.of();
     } catch (AppendRejectedException e) {
       return List.of();

@@ -8,6 +8,7 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.QueueFullException;
+import io.puffinwal.client.QuotaExceededException;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.clock.ClusterClock;
@@ -19,7 +20,9 @@ import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
+import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.BindSlots;
+import io.puffinwal.protocol.message.ExceededQuota;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -115,8 +118,8 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
    */
   private long storageFullEnd;
 
-  /** The limit that is the cause of {@link #isStorageFull}, or 0. Guarded by this. */
-  private long exceededLimitBytes;
+  /** The latest refusal, which may name the cause of {@link #isStorageFull}. Guarded by this. */
+  private @Nullable AppendResponse fullResponse;
 
   /** Used only on the event loop. */
   private @Nullable Set<CapacityWaiter> capacityWaiters;
@@ -341,9 +344,13 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   private StorageFullException createStorageFullException() {
     String name = commits.getName().toString();
-    return exceededLimitBytes == 0
+    ExceededQuota quota = fullResponse == null ? null : fullResponse.exceededQuota();
+    if (quota != null) {
+      return new QuotaExceededException(name, quota.logPrefix(), quota.describeLimit());
+    }
+    return fullResponse == null || fullResponse.exceededLimitBytes() == 0
         ? new StorageFullException(name)
-        : new StorageFullException(name, exceededLimitBytes);
+        : new StorageFullException(name, fullResponse.exceededLimitBytes());
   }
 
   /** Returns true if an uncommitted append is, or has been, in a frame. */
@@ -588,9 +595,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     directFrames = null;
   }
 
-  /** Records the limit that the latest refusal has named, or 0. */
-  synchronized void setExceededLimitBytes(long limitBytes) {
-    exceededLimitBytes = limitBytes;
+  /** Records the latest response of a full voter. */
+  synchronized void setFullResponse(AppendResponse response) {
+    fullResponse = response;
   }
 
   /** Records whether the nodes lack space for the oldest pending append, if there is one. */

@@ -54,7 +54,7 @@ final class SegmentRetry {
   void recordRefusal(int zoneIndex, AppendResponse response) {
     if (response.result() == Result.FULL) {
       fullZones |= 1 << zoneIndex;
-      segment.queue().setExceededLimitBytes(response.exceededLimitBytes());
+      segment.queue().setFullResponse(response);
     } else {
       hasUnexplainedRefusal |= response.promisedEpoch() == 0;
     }

@@ -44,7 +44,7 @@ final class SpaceQuery extends SegmentQuery {
     for (Vote<AppendResponse> vote : votes) {
       if (vote.response().isFull()) {
         fullZones |= 1 << vote.zoneIndex();
-        segment.queue().setExceededLimitBytes(vote.response().exceededLimitBytes());
+        segment.queue().setFullResponse(vote.response());
       }
     }
     if (fullZones != 0 && segment.queue().hasBacklog()) {
