@@ -10,6 +10,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.examples.ledger.ShardState.Outcome;
 import io.puffinwal.ownership.NotOwnerException;
 import io.puffinwal.ownership.OwnerGroup;
+import io.puffinwal.ownership.OwnerGroupBuilder;
 import io.puffinwal.testkit.TestCluster;
 import java.time.Duration;
 import java.util.List;
@@ -36,11 +37,7 @@ class ShardStateTest {
 
   @BeforeEach
   void joinGroup() throws InterruptedException {
-    group =
-        OwnerGroup.createBuilder(client, "ledger", _ -> new ShardState())
-            .setLogNames(List.of(SHARD))
-            .joinGroup()
-            .join();
+    group = createGroupBuilder().joinGroup().join();
     waitForTakeover(1);
   }
 
@@ -86,6 +83,32 @@ class ShardStateTest {
 
     assertThat(submitPayment(PAYMENT).join()).isEqualTo(Outcome.APPLIED);
     assertThat(readPayeeBalance().join()).isEqualTo(OPENING_BALANCE_CENTS + 500);
+  }
+
+  @Test
+  void snapshotKeepsTheOutcomesOfEarlierPayments() throws InterruptedException {
+    var uncoveredPayment = new Payment(3, 0, 2, OPENING_BALANCE_CENTS + 1);
+    submitPayment(PAYMENT).join();
+    submitPayment(uncoveredPayment).join();
+    group.close();
+    group = createGroupBuilder().setSnapshotIntervalBytes(1).joinGroup().join();
+    while (client.openReader(SHARD).getRange().join().startSequenceInclusive() < 4) {
+      Thread.sleep(10);
+    }
+
+    group.close();
+    joinGroup();
+
+    assertThat(submitPayment(PAYMENT).join()).isEqualTo(Outcome.APPLIED);
+    assertThat(submitPayment(uncoveredPayment).join()).isEqualTo(Outcome.DECLINED);
+    assertThatThrownBy(submitPayment(new Payment(1, 0, 2, 501))::join)
+        .hasCauseInstanceOf(IllegalArgumentException.class);
+    assertThat(readPayeeBalance().join()).isEqualTo(OPENING_BALANCE_CENTS + 500);
+  }
+
+  private OwnerGroupBuilder<ShardState> createGroupBuilder() {
+    return OwnerGroup.createBuilder(client, "ledger", _ -> new ShardState())
+        .setLogNames(List.of(SHARD));
   }
 
   private CompletableFuture<Outcome> submitPayment(Payment payment) {
