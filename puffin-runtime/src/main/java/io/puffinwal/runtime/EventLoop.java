@@ -43,6 +43,15 @@ public interface EventLoop extends Executor {
   }
 
   /**
+   * Like {@link #offloadTask}, for the planning and the codec of cluster states. Commits may wait
+   * for such a task, so it does not queue behind bulk work. Tasks may finish in any order. The
+   * caller bounds their number.
+   */
+  default <T> void offloadControlTask(Supplier<T> task, Consumer<T> onResult) {
+    execute(() -> onResult.accept(task.get()));
+  }
+
+  /**
    * A hint that requests gain nothing from being read before {@code deadlineNanos}, which is at
    * most a few milliseconds away. Until then an idle loop may wake up only for tasks. Call it on
    * the loop.

@@ -67,12 +67,16 @@ public final class Simulation {
     double oldFraction = machineRandom.drawChance(0.25) ? machineRandom.nextDouble(0.1, 1) : 0;
     Duration maxClockOffset = Duration.ofSeconds(machineRandom.pickInt(0, 1, 10, 3600));
     scheduler.writeTrace("old machines:", oldFraction, "clock offsets up to", maxClockOffset);
+    Duration maxControlTaskDuration =
+        Duration.ofMillis(new RandomSource(-seed).pickInt(1, 10, 200));
+    scheduler.writeTrace("control tasks take up to", maxControlTaskDuration);
     cluster =
         new SimulatedCluster(
             scheduler,
             settings,
             NodeOverrides.NONE,
-            new Installations(machineRandom, oldFraction, maxClockOffset));
+            new Installations(machineRandom, oldFraction, maxClockOffset)
+                .withMaxControlTaskDuration(maxControlTaskDuration));
     if (settings.maxClockError() == 0) {
       cluster.getNetwork().addObserver(new TimestampChecker(cluster.getOracle()));
     }

@@ -3,6 +3,8 @@ package io.puffinwal.protocol.cluster;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.soabase.recordbuilder.core.RecordBuilder;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -106,6 +108,40 @@ public record ClusterState(
   /** R26: if false, a change that may lose records must reset the consumers' cursors instead. */
   public boolean hasHistoryNumbers() {
     return featureLevel >= Release.RELEASE_040_FEATURE_LEVEL;
+  }
+
+  /**
+   * Returns an equal state that has the instances of {@code previous} wherever a membership, or the
+   * list of all, is unchanged. An event loop then finds the changes by comparing references.
+   */
+  public ClusterState shareUnchangedMemberships(ClusterState previous) {
+    if (partitions.size() != previous.partitions.size()) {
+      return this;
+    }
+    List<Membership> shared = new ArrayList<>(partitions);
+    boolean isChanged = false;
+    for (int partition = 0; partition < shared.size(); partition++) {
+      if (shared.get(partition).equals(previous.getMembership(partition))) {
+        shared.set(partition, previous.getMembership(partition));
+      } else {
+        isChanged = true;
+      }
+    }
+    return withPartitions(isChanged ? shared : previous.partitions);
+  }
+
+  /**
+   * Returns the partitions whose membership differs in {@code previous}. After {@link
+   * #shareUnchangedMemberships}, that takes constant time if there is none.
+   */
+  public BitSet findChangedPartitions(ClusterState previous) {
+    BitSet changed = new BitSet();
+    if (!partitions.equals(previous.partitions)) {
+      for (int partition = 0; partition < partitions.size(); partition++) {
+        changed.set(partition, !getMembership(partition).equals(previous.getMembership(partition)));
+      }
+    }
+    return changed;
   }
 
   /** Adds or replaces {@code node}. */

@@ -43,7 +43,9 @@ public record ClusterDelta(
           Wire.decode(
               Unpooled.wrappedBuffer(changes),
               in -> ClusterStateCodec.applyChanges(state, version, in));
-      return ClusterStateCodec.computeChecksum(result) == checksum ? result : null;
+      return ClusterStateCodec.computeChecksum(result) == checksum
+          ? result.shareUnchangedMemberships(state)
+          : null;
     } catch (MalformedDataException e) {
       // The changes name a node that the other history lacks.
       return null;

@@ -103,7 +103,6 @@ public final class NodePool {
   public void updateState(ClusterState newState) {
     ClusterState previous = state;
     state = newState;
-    Set<String> retiredNodeIds = findRetiredNodeIds(newState);
     List<NodeChannel> obsolete = new ArrayList<>();
     List<NodeChannel> restarted = new ArrayList<>();
     for (NodeChannel channel : listChannels()) {
@@ -114,10 +113,24 @@ public final class NodePool {
       } else if (node.incarnation() != previous.getNode(node.id()).incarnation()) {
         restarted.add(channel);
       }
-      channel.setNodeRetired(retiredNodeIds.contains(channel.getNodeId()));
+      if (node == null || node.condition() != NodeInfo.Condition.DOWN) {
+        channel.setNodeRetired(false);
+      }
     }
     obsolete.forEach(NodeChannel::close);
     restarted.forEach(NodeChannel::handleNodeRestart);
+    if (newState.nodes().values().stream()
+        .anyMatch(node -> node.condition() == NodeInfo.Condition.DOWN)) {
+      loop.offloadControlTask(
+          () -> findRetiredNodeIds(newState), nodeIds -> retireChannels(newState, nodeIds));
+    }
+  }
+
+  private void retireChannels(ClusterState examinedState, Set<String> nodeIds) {
+    if (examinedState.version() == state.version()) {
+      listChannels()
+          .forEach(channel -> channel.setNodeRetired(nodeIds.contains(channel.getNodeId())));
+    }
   }
 
   /** Returns the nodes that are down and vote nowhere. */

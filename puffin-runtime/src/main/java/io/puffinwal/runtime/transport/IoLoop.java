@@ -187,9 +187,14 @@ class IoLoop implements EventLoop {
 
   /** Runs code of the state machine, whose exceptions Netty would log and ignore. */
   void runGuarded(Runnable task) {
+    runGuarded(task.getClass(), task);
+  }
+
+  /** The monitor attributes {@code task} to {@code activity}. */
+  void runGuarded(Class<?> activity, Runnable task) {
     if (!isStopped) {
       try {
-        Object interruptedActivity = monitor.switchActivity(task.getClass());
+        Object interruptedActivity = monitor.switchActivity(activity);
         task.run();
         monitor.switchActivity(interruptedActivity);
       } catch (Throwable cause) {

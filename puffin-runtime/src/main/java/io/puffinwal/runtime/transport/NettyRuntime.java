@@ -54,6 +54,9 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
+  /** With two, a plan of the controller does not delay the decoding of a state. */
+  private static final int CONTROL_THREAD_COUNT = 2;
+
   /** Nodes run on Linux; applications that embed the client may be developed elsewhere. */
   private static final boolean HAS_EPOLL = Epoll.isAvailable();
 
@@ -61,6 +64,7 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
   private final TransportStatistics statistics = new TransportStatistics();
   private final @Nullable TlsContexts tls;
   private final ExecutorService helperExecutor;
+  private final ExecutorService controlExecutor;
 
   private final HostResolver resolver;
   private final SocketSupplier sockets;
@@ -85,6 +89,9 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
     this.tls = tls;
     helperExecutor =
         Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-helper", true));
+    controlExecutor =
+        Executors.newFixedThreadPool(
+            CONTROL_THREAD_COUNT, new DefaultThreadFactory(threadName + "-control", true));
 
     resolver = new HostResolver(this, helperExecutor, InetAddress::getAllByName);
     sockets =
@@ -119,6 +126,19 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
         () -> {
           T result = task.get();
           bulk.submitToOwner(0, () -> onResult.accept(result));
+        });
+  }
+
+  @Override
+  public <T> void offloadControlTask(Supplier<T> task, Consumer<T> onResult) {
+    controlExecutor.execute(
+        () -> {
+          try {
+            T result = task.get();
+            execute(() -> runGuarded(onResult.getClass(), () -> onResult.accept(result)));
+          } catch (Throwable cause) {
+            execute(() -> reportFatalError(cause));
+          }
         });
   }
 
@@ -261,7 +281,9 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
     }
 
     helperExecutor.shutdown();
+    controlExecutor.shutdownNow();
     try {
+      controlExecutor.awaitTermination(CONNECT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       // Only a name lookup takes longer, and it cannot be interrupted.
       helperExecutor.awaitTermination(CONNECT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -60,6 +61,27 @@ class NettyRuntimeTest {
     }
     assertThat(callOnClient(connection::getQueuedBytes)).isZero();
     assertThat(callOnClient(() -> client.getStatistics().getQueuedBytes())).isZero();
+  }
+
+  @Test
+  void runsLoopAndSecondControlTaskWhileFirstOneBlocks() throws Exception {
+    CompletableFuture<Void> secondResult = new CompletableFuture<>();
+    CompletableFuture<Boolean> isResultOnLoop = new CompletableFuture<>();
+    client.execute(
+        () -> {
+          client.offloadControlTask(
+              secondResult::join, result -> isResultOnLoop.complete(client.isLoopThread()));
+          client.offloadControlTask(() -> 2, result -> secondResult.complete(null));
+        });
+
+    assertThat(isResultOnLoop.get(1, TimeUnit.MINUTES)).isTrue();
+  }
+
+  @Test
+  void reportsExceptionOfControlTaskAsFatalError() throws Exception {
+    server.execute(() -> server.offloadControlTask(() -> Integer.parseInt("x"), result -> {}));
+
+    assertThat(serverError.get(1, TimeUnit.MINUTES)).isInstanceOf(NumberFormatException.class);
   }
 
   @Test

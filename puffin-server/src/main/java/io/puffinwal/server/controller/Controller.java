@@ -1,19 +1,12 @@
 package io.puffinwal.server.controller;
 
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.ClusterStateStore;
-import io.puffinwal.server.placement.CommitSetPlanner;
-import io.puffinwal.server.placement.NodeAssessment;
-import io.puffinwal.server.placement.PartitionPlanner;
 import io.puffinwal.server.report.NodeReporter;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,9 +44,6 @@ final class Controller {
   /** A controller loses its observations at each start, so it keeps the role for only so many. */
   private static final int MAX_CONTROLLER_RESTART_COUNT = 1;
 
-  /** All that decides whether a partition moves. */
-  private record PlacementInput(ClusterState state, List<NodeAssessment> assessments) {}
-
   private final EventLoop loop;
   private final String nodeId;
   private final ClusterStateStore stateStore;
@@ -61,11 +51,11 @@ final class Controller {
   private final NodeReporter reporter;
   private final PeerMonitor monitor;
   private final RecoveryBackoff backoff;
+  private final StatePlanner planner;
 
   /** Present while this node is the controller. */
   private @Nullable FailureDetector detector;
 
-  private @Nullable PlacementInput settledInput;
   private ClusterState lastState;
 
   /** The number of running nodes that precede this one in its zone. */
@@ -81,6 +71,8 @@ final class Controller {
   private long tombstoneGenerationStartTick;
   private long balanceTick;
   private long writeStartTick;
+
+  /** True while a change is planned or written. It keeps the planner to one task at a time. */
   private boolean isWriting;
 
   Controller(
@@ -97,6 +89,7 @@ final class Controller {
     this.reporter = reporter;
     monitor = new PeerMonitor(loop, nodeId, peers, () -> reporter.createReport(false, true));
     backoff = new RecoveryBackoff(settings);
+    planner = new StatePlanner(nodeId);
     lastState = stateStore.getState();
   }
 
@@ -155,7 +148,7 @@ final class Controller {
       steadyHeartbeatCount = heartbeatCount + SETTLING_HEARTBEAT_COUNT;
     }
     if (detector != null) {
-      logChanges(lastState, state, detector);
+      ChangeLog.logChanges(loop, lastState, state, detector);
     }
     String zone = state.getNode(nodeId).zone();
     candidateRank =
@@ -193,8 +186,13 @@ final class Controller {
       }
     }
     if (!isWriting && !reporter.isDiskStalled() && isControllerMissing(state)) {
-      writeChange(
-          current -> isControllerMissing(current) ? current.withController(nodeId) : current);
+      startWrite();
+      stateStore.update(
+          current -> {
+            recordWriteAttempt();
+            return isControllerMissing(current) ? current.withController(nodeId) : current;
+          },
+          () -> isWriting = false);
     }
   }
 
@@ -230,66 +228,48 @@ final class Controller {
     if (isBalanceDue) {
       balanceTick = tick;
     }
-    if (!decideChanges(state, isBalanceDue).equals(state)) {
-      // A retry after an unknown outcome may repeat a round of balancing, which is harmless.
-      writeChange(current -> decideChanges(current, isBalanceDue));
-    }
+    UnaryOperator<ClusterState> change = prepareChange(isBalanceDue);
+    startWrite();
+    loop.offloadControlTask(
+        () -> change.apply(state).equals(state),
+        isUnchanged -> {
+          if (isUnchanged) {
+            isWriting = false;
+          } else {
+            // A retry after an unknown outcome may repeat a round of balancing, which is harmless.
+            stateStore.updateOffLoop(
+                () -> {
+                  recordWriteAttempt();
+                  return prepareChange(isBalanceDue);
+                },
+                () -> isWriting = false);
+          }
+        });
   }
 
-  private ClusterState decideChanges(ClusterState state, boolean isBalanceDue) {
-    if (detector == null || !isController(state) || !monitor.hasMajorityContact()) {
-      return state;
+  /** Returns the change that the latest observations call for, which runs in a control task. */
+  private UnaryOperator<ClusterState> prepareChange(boolean isBalanceDue) {
+    if (detector == null || !monitor.hasMajorityContact()) {
+      return UnaryOperator.identity();
     }
-    ClusterState newState =
-        movePartitions(
-            detector.publishConditions(state),
-            detector.getAssessments(state),
-            isBalanceDue && detector.hasStoredNodeChanges(state));
-    boolean isTombstoneGenerationDue =
-        tick - tombstoneGenerationStartTick
-            >= ControllerSettings.toTicks(settings.tombstoneGenerationInterval());
-    return isTombstoneGenerationDue
-        ? newState.withTombstoneGeneration(state.tombstoneGeneration() + 1)
-        : newState;
+    var request =
+        new StatePlanner.Request(
+            tick,
+            detector.getObservations(),
+            isBalanceDue,
+            tick - tombstoneGenerationStartTick
+                >= ControllerSettings.toTicks(settings.tombstoneGenerationInterval()));
+    return state -> planner.planState(state, request);
   }
 
-  /** Planning takes milliseconds of the event loop, so a plan without moves is not repeated. */
-  private ClusterState movePartitions(
-      ClusterState state, Map<String, NodeAssessment> assessments, boolean isBalanceDue) {
-    boolean isAnyNodeFull = assessments.values().stream().anyMatch(NodeAssessment::isFull);
-    PlacementInput input =
-        new PlacementInput(
-            state,
-            assessments.values().stream()
-                .map(NodeAssessment::withoutRate)
-                .map(assessment -> isAnyNodeFull ? assessment : assessment.withoutByteCounts())
-                .toList());
-    if (input.equals(settledInput)) {
-      return state;
-    }
-    ClusterState newState =
-        PartitionPlanner.removeSilentVoters(
-            PartitionPlanner.replaceUnhealthyNodes(state, assessments), assessments);
-    if (isBalanceDue) {
-      newState = PartitionPlanner.balancePartitions(newState, assessments);
-    }
-    newState = CommitSetPlanner.proposeSets(newState, assessments);
-    if (isBalanceDue) {
-      settledInput = newState.equals(state) ? input : null;
-    }
-    return newState;
-  }
-
-  private void writeChange(UnaryOperator<ClusterState> change) {
+  private void startWrite() {
     isWriting = true;
     writeStartTick = tick;
-    stateStore.update(
-        state -> {
-          // The store has answered. Another controller would conflict with the same writers.
-          writeStartTick = tick;
-          return change.apply(state);
-        },
-        () -> isWriting = false);
+  }
+
+  /** The store has answered. Another controller would conflict with the same writers. */
+  private void recordWriteAttempt() {
+    writeStartTick = tick;
   }
 
   private boolean isController(ClusterState state) {
@@ -299,43 +279,5 @@ final class Controller {
   private static long getControllerIncarnation(ClusterState state) {
     NodeInfo controller = state.nodes().get(state.controllerNodeId());
     return controller == null ? 0 : controller.incarnation();
-  }
-
-  private static void logChanges(
-      ClusterState previous, ClusterState state, FailureDetector detector) {
-    for (NodeInfo node : state.nodes().values()) {
-      NodeInfo previousNode = previous.nodes().get(node.id());
-      if (previousNode != null && previousNode.condition() != node.condition()) {
-        LOGGER.info(
-            "Node {} is {}: {}",
-            node.id(),
-            node.condition(),
-            detector.describeCondition(node.id()));
-      }
-    }
-    boolean needsBarrier = needsBarrier(state);
-    if (needsBarrier != needsBarrier(previous)) {
-      LOGGER.info(
-          needsBarrier
-              ? "A node that restarts now may have to wait for a removed voter"
-              : "No partition with a quorum depends on a removed voter any more");
-    }
-    Map<String, Integer> moveCountBySourceId = new TreeMap<>();
-    for (int partition = 0; partition < state.partitions().size(); partition++) {
-      for (int zoneIndex = 0; zoneIndex < state.zones().size(); zoneIndex++) {
-        String sourceId = previous.getMembership(partition).members().get(zoneIndex).targetNodeId();
-        if (!sourceId.equals(
-            state.getMembership(partition).members().get(zoneIndex).targetNodeId())) {
-          moveCountBySourceId.merge(sourceId, 1, Integer::sum);
-        }
-      }
-    }
-    if (!moveCountBySourceId.isEmpty()) {
-      LOGGER.info("Moving partitions away from nodes: {}", moveCountBySourceId);
-    }
-  }
-
-  private static boolean needsBarrier(ClusterState state) {
-    return state.partitions().stream().anyMatch(Membership::needsBarrier);
   }
 }

@@ -75,7 +75,10 @@ final class FailureDetector {
   private final RecoveryBackoff backoff;
   private final OutlierDetector outliers;
   private final Map<String, Observation> observationByNodeId = new HashMap<>();
-  private Map<String, NodeAssessment> assessments = new TreeMap<>();
+
+  /** Each tick replaces it, because control tasks read it. */
+  private Map<String, Observations.Node> observedNodeById = Map.of();
+
   private List<Membership> lastPartitions = List.of();
   private Set<String> rejoiningNodeIds = Set.of();
   private Map<String, NodeInfo> lastNodes = Map.of();
@@ -91,26 +94,18 @@ final class FailureDetector {
     outliers = new OutlierDetector(settings, backoff);
   }
 
-  /** Returns the assessments of the last tick, except of nodes that have started since. */
-  Map<String, NodeAssessment> getAssessments(ClusterState state) {
-    Map<String, NodeAssessment> current = new TreeMap<>(assessments);
-    state.nodes().values().stream()
-        .filter(node -> getObservation(node.id()).incarnation != node.incarnation())
-        .forEach(node -> current.remove(node.id()));
-    return current;
-  }
-
-  /**
-   * Returns true if every node that is not down has stored the last change of a node, such as a
-   * drain. That write shows a stall of an idle disk before partitions move to it.
-   */
-  boolean hasStoredNodeChanges(ClusterState state) {
-    return state.nodes().equals(lastNodes)
-        && observationByNodeId.values().stream()
+  /** Returns the conclusions of the last tick. */
+  Observations getObservations() {
+    boolean hasStoredNodeChanges =
+        observationByNodeId.values().stream()
             .allMatch(
                 observation ->
                     observation.condition == NodeInfo.Condition.DOWN
                         || !observation.stored.isBefore(nodeChangeVersion));
+    return new Observations(
+        observedNodeById,
+        hasStoredNodeChanges ? lastNodes : Map.of(),
+        2 * settings.getStallTicks());
   }
 
   /** Returns why the node has its observed condition. */
@@ -157,32 +152,13 @@ final class FailureDetector {
         .keySet()
         .forEach(
             nodeId -> observeWrites(getObservation(nodeId), reports.get(nodeId), state.version()));
-    assessments = new TreeMap<>();
+    observedNodeById = new TreeMap<>();
     for (String zone : state.zones()) {
       List<NodeInfo> nodes =
           state.nodes().values().stream().filter(node -> node.zone().equals(zone)).toList();
       observeZone(nodes, reports);
       assessZone(nodes);
     }
-  }
-
-  /** Returns {@code state} with the observed conditions. A recovery must last to be published. */
-  ClusterState publishConditions(ClusterState state) {
-    ClusterState newState = state;
-    for (NodeInfo node : state.nodes().values()) {
-      Observation observation = getObservation(node.id());
-      long requiredHealthyTicks =
-          node.condition() == NodeInfo.Condition.DOWN
-              ? PeerMonitor.SUSPECT_TICKS
-              : 2 * settings.getStallTicks();
-      if (observation.condition != node.condition()
-          && observation.incarnation == node.incarnation()
-          && (observation.condition != NodeInfo.Condition.HEALTHY
-              || observation.healthyTicks >= requiredHealthyTicks)) {
-        newState = newState.withNode(node.withCondition(observation.condition));
-      }
-    }
-    return newState;
   }
 
   private void observeWrites(
@@ -282,8 +258,7 @@ final class FailureDetector {
       Observation observation = getObservation(node.id());
       NodeReport report = monitor.getReport(node.id());
       OutlierDetector.Verdict verdict = outliers.getVerdict(node.id());
-      assessments.put(
-          node.id(),
+      var assessment =
           new NodeAssessment(
               observation.condition,
               observation.isSuspect,
@@ -297,7 +272,10 @@ final class FailureDetector {
               report == null ? 0 : report.liveBytes(),
               report == null ? 0 : report.capacityBytes(),
               report == null ? 0 : report.nearlyFullBytes(),
-              observation.partitionSizes));
+              observation.partitionSizes);
+      observedNodeById.put(
+          node.id(),
+          new Observations.Node(observation.incarnation, observation.healthyTicks, assessment));
     }
   }
 

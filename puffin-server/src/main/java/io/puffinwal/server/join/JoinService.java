@@ -15,18 +15,21 @@ import io.puffinwal.server.lifecycle.NodeTransitions;
 import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.PartitionScanner;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins every vacancy that names this node, a bounded number at a time. A join is urgent if its
@@ -83,9 +86,15 @@ public final class JoinService {
   private final Duration sourceTimeout;
   private final BooleanSupplier isWarmingUp;
   private final JoinBudget budget;
-  private final ArrayDeque<Partition> urgentPartitions = new ArrayDeque<>();
-  private final ArrayDeque<Partition> waitingPartitions = new ArrayDeque<>();
-  private final ArrayDeque<Partition> barrierPartitions = new ArrayDeque<>();
+  private final PartitionScanner scanner;
+
+  /**
+   * The partitions with a join or a barrier to do, running or not. They are scanned periodically.
+   */
+  private final BitSet pendingPartitions = new BitSet();
+
+  /** The partitions that could start at their last scan. */
+  private final Map<Priority, BitSet> waitingPartitions = new EnumMap<>(Priority.class);
 
   /** The joins that are copying or have not been recorded in the cluster state yet. */
   private final Map<Partition, PartitionJoin> joins = new LinkedHashMap<>();
@@ -95,8 +104,13 @@ public final class JoinService {
 
   private List<PartitionJoin> finishedJoins = new ArrayList<>();
   private EventLoop.Timer recordingTimer = () -> {};
+
+  /** The controller whose last request failed. No batch waits for it until one succeeds again. */
+  private String failedControllerId = "";
+
   private boolean hasUrgentResult;
   private boolean isRetryScheduled;
+  private boolean isStartScheduled;
 
   /**
    * Creates a service that waits {@code sourceTimeout} for a last voter that it could do without,
@@ -119,12 +133,16 @@ public final class JoinService {
     this.isWarmingUp = isWarmingUp;
     this.sourceTimeout = sourceTimeout;
     availability = new SourceAvailability(context, sourceTimeout);
+    scanner = new PartitionScanner(context.loop(), this::scanPartition, this::finishScan);
+    for (Priority priority : Priority.values()) {
+      waitingPartitions.put(priority, new BitSet());
+    }
   }
 
   public void start() {
     DeletedLogRepair.startRepairs(context, availability, sourceTimeout);
-    context.cluster().addListener(state -> scanPartitions());
-    scanPartitions();
+    context.cluster().addListener(_ -> handleChanges(context.cluster().getChangedPartitions()));
+    scanner.addPartitions(context.table().selectAllPartitions());
   }
 
   /**
@@ -152,43 +170,46 @@ public final class JoinService {
             membership.markRestarted(context.table().getZoneIndex()));
   }
 
-  private void scanPartitions() {
-    urgentPartitions.clear();
-    waitingPartitions.clear();
-    barrierPartitions.clear();
-    boolean hasPendingPartition = false;
-    for (Partition partition : context.table().getPartitions()) {
-      PartitionJoin join = joins.get(partition);
-      if (join != null && !join.isValidFor(partition.getMembership())) {
-        abandon(join);
-      }
-      if (joins.containsKey(partition) || partition.hasConflict()) {
-        continue;
-      }
-      if (partition.isJoinTarget()
-          && partition.getMembership().canJoin(context.table().getZoneIndex())) {
-        hasPendingPartition = true;
-        (isUrgent(partition) ? urgentPartitions : waitingPartitions).add(partition);
-      } else if (partition.needsBarrier()) {
-        hasPendingPartition = true;
-        barrierPartitions.add(partition);
-      }
+  /** An attempt at an earlier generation must not write again, so it ends before any other task. */
+  private void handleChanges(BitSet changedPartitions) {
+    if (!joins.isEmpty()) {
+      changedPartitions.stream()
+          .forEach(index -> abandonIfInvalid(context.table().getPartition(index)));
     }
-    if (!hasPendingPartition && joins.isEmpty()) {
+    scanner.addPartitions(changedPartitions);
+    scanner.addPartitions(pendingPartitions);
+  }
+
+  private void abandonIfInvalid(Partition partition) {
+    PartitionJoin join = joins.get(partition);
+    if (join != null && !join.isValidFor(partition.getMembership())) {
+      abandon(join);
+    }
+  }
+
+  private void scanPartition(int index) {
+    Partition partition = context.table().getPartition(index);
+    abandonIfInvalid(partition);
+    PartitionJoin join = joins.get(partition);
+    pendingPartitions.set(index, join != null || canJoin(partition) || partition.needsBarrier());
+    Priority priority = pendingPartitions.get(index) ? findPriority(partition) : null;
+    waitingPartitions.forEach((each, partitions) -> partitions.set(index, each == priority));
+    if (join != null) {
+      // A join whose sources have stalled must not delay the joins that have other sources.
+      if (copyingJoins.containsKey(join)
+          && !availability.hasResponsiveSources(partition.getMembership())) {
+        releaseSlot(join);
+      }
+      join.retrySources();
+    }
+  }
+
+  private void finishScan() {
+    if (pendingPartitions.isEmpty()) {
       availability.reset();
       return;
     }
-    orderJoins(urgentPartitions);
-    orderJoins(waitingPartitions);
-    // A join whose sources have stalled must not delay the joins that have other sources.
-    joins.values().stream()
-        .filter(
-            join ->
-                copyingJoins.containsKey(join)
-                    && !availability.hasResponsiveSources(join.getPartition().getMembership()))
-        .forEach(this::releaseSlot);
-    List.copyOf(joins.values()).forEach(PartitionJoin::retrySources);
-    startWaitingJoins();
+    scheduleStarts();
     if (!isRetryScheduled) {
       isRetryScheduled = true;
       context
@@ -197,39 +218,34 @@ public final class JoinService {
               RETRY_DELAY.toNanos(),
               () -> {
                 isRetryScheduled = false;
-                scanPartitions();
+                scanner.addPartitions(pendingPartitions);
               });
     }
+  }
+
+  private boolean canJoin(Partition partition) {
+    return partition.isJoinTarget()
+        && partition.getMembership().canJoin(context.table().getZoneIndex());
+  }
+
+  /** Returns null if no attempt may start now. */
+  private @Nullable Priority findPriority(Partition partition) {
+    if (joins.containsKey(partition) || partition.hasConflict()) {
+      return null;
+    }
+    if (!canJoin(partition)) {
+      return partition.needsBarrier() ? Priority.BARRIER : null;
+    }
+    if (isUrgent(partition)) {
+      return Priority.URGENT;
+    }
+    return !isWarmingUp.getAsBoolean() || isZoneReturning(partition) ? Priority.NORMAL : null;
   }
 
   /** A zone's first join is never urgent, so that a new cluster starts with warm nodes. */
   private boolean isUrgent(Partition partition) {
     return partition.getZoneMember().memberId() > 0
         && !availability.hasResponsiveQuorum(partition.getMembership());
-  }
-
-  /**
-   * The few partitions that writers append to come first, because their commits wait for every
-   * stall of another voter until then. Nodes that join the same partitions at once start at
-   * different ones, so few joins conflict.
-   */
-  private void orderJoins(ArrayDeque<Partition> partitions) {
-    int zoneCount = context.cluster().getState().zones().size();
-    List<Partition> ordered = new ArrayList<>(partitions);
-    Collections.rotate(ordered, -ordered.size() * context.table().getZoneIndex() / zoneCount);
-    Set<Integer> loadedIndexes = loadedPartitions.get();
-    ordered.sort(Comparator.comparing(partition -> !loadedIndexes.contains(partition.getIndex())));
-    partitions.clear();
-    partitions.addAll(ordered);
-  }
-
-  private void startWaitingJoins() {
-    startJoins(urgentPartitions, Priority.URGENT);
-    if (isWarmingUp.getAsBoolean()) {
-      waitingPartitions.removeIf(partition -> !isZoneReturning(partition));
-    }
-    startJoins(waitingPartitions, Priority.NORMAL);
-    startJoins(barrierPartitions, Priority.BARRIER);
   }
 
   /** Until such a join is recorded, the loss of another zone makes it wait for that zone (R21). */
@@ -239,23 +255,76 @@ public final class JoinService {
         && membership.commitSet().countInstalledZones() < membership.members().size();
   }
 
-  private void startJoins(ArrayDeque<Partition> partitions, Priority priority) {
-    while (!partitions.isEmpty()) {
-      if (!availability.hasResponsiveSources(partitions.getFirst().getMembership())) {
-        partitions.removeFirst();
-        continue;
+  private void scheduleStarts() {
+    if (!isStartScheduled) {
+      isStartScheduled = true;
+      context.loop().executeInGroup(SchedulingGroup.RECOVERY, this::startWaitingJoins);
+    }
+  }
+
+  private void startWaitingJoins() {
+    isStartScheduled = false;
+    Set<Integer> loadedIndexes = loadedPartitions.get();
+    for (Priority priority : Priority.values()) {
+      while (tryStartNextJoin(priority, loadedIndexes)) {
+        if (context.loop().shouldYield()) {
+          scheduleStarts();
+          return;
+        }
       }
+    }
+    if (copyingJoins.isEmpty()) {
+      recordFinishedJoins();
+    }
+  }
+
+  /**
+   * Starts the next waiting partition, or drops it until its next scan. Returns false if none is
+   * waiting, or no slot is free.
+   */
+  private boolean tryStartNextJoin(Priority priority, Set<Integer> loadedIndexes) {
+    BitSet partitions = Objects.requireNonNull(waitingPartitions.get(priority));
+    if (partitions.isEmpty()) {
+      return false;
+    }
+    Partition partition =
+        context.table().getPartition(selectNextPartition(priority, partitions, loadedIndexes));
+    // The membership may have changed since the scan.
+    if (findPriority(partition) == priority
+        && availability.hasResponsiveSources(partition.getMembership())) {
       AsyncSemaphore.Permit permit = copyingSlots.tryAcquirePermit(priority.group, priority.weight);
       if (permit == null) {
-        return;
+        return false;
       }
-      Partition partition = partitions.removeFirst();
       PartitionJoin join =
           new PartitionJoin(context, partition, availability, budget, this::handleResult);
       joins.put(partition, join);
       copyingJoins.put(join, permit);
       join.start();
     }
+    partitions.clear(partition.getIndex());
+    return true;
+  }
+
+  /**
+   * The few partitions that writers append to come first, because their commits wait for every
+   * stall of another voter until then. Nodes that join the same partitions at once start at
+   * different ones, so few joins conflict. A barrier needs all voters, so they use the same order.
+   */
+  private int selectNextPartition(
+      Priority priority, BitSet partitions, Set<Integer> loadedIndexes) {
+    if (priority == Priority.BARRIER) {
+      return partitions.nextSetBit(0);
+    }
+    for (int index : loadedIndexes) {
+      if (partitions.get(index)) {
+        return index;
+      }
+    }
+    ClusterState state = context.cluster().getState();
+    return PartitionScanner.findNextPartition(
+        partitions,
+        state.partitions().size() * context.table().getZoneIndex() / state.zones().size());
   }
 
   private void releaseSlot(PartitionJoin join) {
@@ -279,10 +348,7 @@ public final class JoinService {
     } else {
       abandon(join);
     }
-    startWaitingJoins();
-    if (copyingJoins.isEmpty()) {
-      recordFinishedJoins();
-    }
+    scheduleStarts();
   }
 
   /**
@@ -337,17 +403,25 @@ public final class JoinService {
     }
     long retryNanos = context.loop().getNanoTime() + CONTROLLER_TIMEOUT.toNanos();
     var request = new ControllerRequest(controllerId, retryNanos, new CompletableFuture<>());
-    channel.request(createRequest(batch), CONTROLLER_TIMEOUT, request.response::complete);
-    waitForController(batch, request);
+    boolean hasFailed = controllerId.equals(failedControllerId);
+    channel.request(
+        createRequest(batch),
+        CONTROLLER_TIMEOUT,
+        response -> {
+          failedControllerId = response instanceof Failure ? controllerId : "";
+          request.response.complete(response);
+        });
+    if (hasFailed) {
+      writeJoins(batch);
+    } else {
+      waitForController(batch, request);
+    }
   }
 
   private RecordJoins createRequest(List<PartitionJoin> batch) {
     Lineage.Write base = context.cluster().getLastWrite();
     return new RecordJoins(
-        context.table().getNodeId(),
-        base.version(),
-        base.writerId(),
-        listResults(context.cluster().getState(), batch));
+        context.table().getNodeId(), base.version(), base.writerId(), listResults(batch));
   }
 
   /**
@@ -388,8 +462,11 @@ public final class JoinService {
     String nodeId = context.table().getNodeId();
     context
         .cluster()
-        .update(
-            state -> NodeTransitions.applyJoins(state, nodeId, listResults(state, batch)),
+        .updateOffLoop(
+            () -> {
+              List<RecordJoins.Join> results = listResults(batch);
+              return state -> NodeTransitions.applyJoins(state, nodeId, results);
+            },
             () -> finishRecording(batch));
     scheduleForwarding(batch, /* hasControllerFailed= */ false);
   }
@@ -439,19 +516,23 @@ public final class JoinService {
 
   /** Returns the number of nodes that have yet to record a join or their part of a barrier. */
   private static long countWritingNodes(ClusterState state) {
-    return state.partitions().stream()
-        .flatMap(
-            membership ->
-                membership.members().stream()
-                    .filter(member -> member.isVoter() == membership.needsBarrier()))
-        .map(Member::targetNodeId)
-        .distinct()
-        .count();
+    Set<String> nodeIds = new HashSet<>();
+    state.partitions().forEach(membership -> addWritingNodes(membership, nodeIds));
+    return nodeIds.size();
   }
 
-  private static List<RecordJoins.Join> listResults(ClusterState state, List<PartitionJoin> batch) {
+  private static void addWritingNodes(Membership membership, Set<String> nodeIds) {
+    boolean needsBarrier = membership.needsBarrier();
+    for (Member member : membership.members()) {
+      if (member.isVoter() == needsBarrier) {
+        nodeIds.add(member.targetNodeId());
+      }
+    }
+  }
+
+  private static List<RecordJoins.Join> listResults(List<PartitionJoin> batch) {
     return batch.stream()
-        .filter(join -> join.isValidFor(state.getMembership(join.getPartition().getIndex())))
+        .filter(join -> join.isValidFor(join.getPartition().getMembership()))
         .map(PartitionJoin::describeResult)
         .toList();
   }

@@ -247,7 +247,7 @@ public final class NodeStartup {
           NodeMetadata.Status.SERVING,
           stateStore.findRefusal().isPresent(),
           store.getDurableMark().incarnation(),
-          stateStore.getLatest().encodeValue(),
+          stateStore.getLatestValue(),
           promise.getVersion(),
           followsStore);
     }

@@ -5,7 +5,6 @@ import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.BatchingClusterStateStore;
-import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Duration;
 import java.util.List;
 
@@ -50,12 +49,10 @@ final class PeerStatePoller {
             new GetNodeMetadata(),
             TIMEOUT,
             response -> {
-              onComplete.run();
-              if (NodeMetadataQuery.checkResponse(response) instanceof NodeMetadata metadata) {
-                StoredClusterState state = StoredClusterState.decodeCopy(metadata.storedState());
-                if (state != null) {
-                  stateStore.handlePeerState(peerId, state);
-                }
+              if (response instanceof NodeMetadata metadata) {
+                stateStore.handlePeerCopy(peerId, metadata.storedState(), onComplete);
+              } else {
+                onComplete.run();
               }
             });
   }

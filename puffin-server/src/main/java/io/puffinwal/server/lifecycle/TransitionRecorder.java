@@ -14,6 +14,7 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -42,16 +43,19 @@ record TransitionRecorder(
     // Only the last run of a change is part of an acknowledged write.
     var incarnation = new AtomicLong();
     var attemptCount = new AtomicLong();
-    store.update(
-        state -> {
-          String controllerId = state.controllerNodeId();
-          boolean mayWrite =
-              controllerId.isEmpty()
-                  || controllerId.equals(localNodeId)
-                  || attemptCount.incrementAndGet() <= MAX_ATTEMPTS_BESIDE_CONTROLLER;
-          boolean isValid = mayWrite && isUnchangedSince(state, start.nodeId(), base);
-          incarnation.set(isValid ? state.version() + 1 : -1);
-          return isValid ? NodeTransitions.applyStart(state, start) : state;
+    store.updateOffLoop(
+        () -> {
+          Predicate<ClusterState> isUnchanged = createUnchangedCheck(start.nodeId(), base);
+          return state -> {
+            String controllerId = state.controllerNodeId();
+            boolean mayWrite =
+                controllerId.isEmpty()
+                    || controllerId.equals(localNodeId)
+                    || attemptCount.incrementAndGet() <= MAX_ATTEMPTS_BESIDE_CONTROLLER;
+            boolean isValid = mayWrite && isUnchanged.test(state);
+            incarnation.set(isValid ? state.version() + 1 : -1);
+            return isValid ? NodeTransitions.applyStart(state, start) : state;
+          };
         },
         () -> {
           NodeInfo node = store.getLatest().state().nodes().get(start.nodeId());
@@ -73,21 +77,30 @@ record TransitionRecorder(
       return;
     }
     var base = new Lineage.Write(request.baseWriterId(), request.baseVersion());
-    store.update(
-        state ->
-            isUnchangedSince(state, request.nodeId(), base) && !isGivenUp(state, request.nodeId())
-                ? NodeTransitions.applyJoins(state, request.nodeId(), request.joins())
-                : state,
+    store.updateOffLoop(
+        () -> {
+          Predicate<ClusterState> isUnchanged = createUnchangedCheck(request.nodeId(), base);
+          return state ->
+              isUnchanged.test(state) && !isGivenUp(state, request.nodeId())
+                  ? NodeTransitions.applyJoins(state, request.nodeId(), request.joins())
+                  : state;
+        },
         () -> {});
     session.respond(requestId, new StateNotice(store.getConfirmedState().getVersion()));
   }
 
-  /** An incarnation is the version of the state that introduced it. */
-  private boolean isUnchangedSince(ClusterState state, String nodeId, Lineage.Write base) {
-    NodeInfo node = state.nodes().get(nodeId);
-    return store.getLatest().lineage().provesDescentFrom(base)
-        && node != null
-        && node.incarnation() <= base.version();
+  /**
+   * Returns a thread-safe check for the changes of the next write. An incarnation is the version of
+   * the state that introduced it.
+   */
+  private Predicate<ClusterState> createUnchangedCheck(String nodeId, Lineage.Write base) {
+    Lineage lineage = store.getLatest().lineage();
+    return state -> {
+      NodeInfo node = state.nodes().get(nodeId);
+      return lineage.provesDescentFrom(base)
+          && node != null
+          && node.incarnation() <= base.version();
+    };
   }
 
   /** R22: such a process stops as soon as it sees {@code state}. */

@@ -1,14 +1,17 @@
 package io.puffinwal.server.metadata;
 
+import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link ClusterStateStore} of one incarnation of a node. All queued changes share one
- * compare-and-set. Not thread-safe.
+ * compare-and-set. States are decoded and encoded in control tasks, and the loop checks each result
+ * when it returns (journal/control-tasks.md). Not thread-safe.
  *
  * <p>Invariants:
  *
@@ -44,7 +48,10 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   /** Larger clusters verify less often, which bounds the metadata store's read rate. */
   private static final int MAX_VERIFICATIONS_PER_INTERVAL = 50;
 
-  private record Update(UnaryOperator<ClusterState> change, Runnable onComplete) {}
+  private record Update(
+      Supplier<UnaryOperator<ClusterState>> prepareChange,
+      boolean isOffLoop,
+      Runnable onComplete) {}
 
   private final EventLoop loop;
   private final MetadataStore metadataStore;
@@ -52,7 +59,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   private final long incarnation;
   private final Consumer<Throwable> onFatalError;
   private final DurableStatePublisher publisher;
-  private final ConfirmedState confirmedState = new ConfirmedState();
+  private final ConfirmedState confirmedState;
   private final Backoff readBackoff = MetadataStore.createBackoff();
   private final Backoff writeBackoff = MetadataStore.createBackoff();
   private final List<Update> updates = new ArrayList<>();
@@ -70,6 +77,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   private long writerId;
   private @Nullable MetadataRefusal refusal;
   private @Nullable StoredStateDelta watchedDelta;
+  private boolean isApplyingDelta;
   private boolean isReadingAfterDelta;
   private boolean hasReadFailed;
   private boolean isStopped;
@@ -81,11 +89,12 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       DurableStatePublisher publisher,
       Consumer<Throwable> onFatalError) {
     this.loop = loop;
+    confirmedState = new ConfirmedState(loop);
     this.metadataStore = metadataStore;
     this.nodeId = nodeId;
     this.publisher = publisher;
     this.onFatalError = onFatalError;
-    incarnation = publisher.getLatest().state().getNode(nodeId).incarnation();
+    incarnation = publisher.getPublished().state().getNode(nodeId).incarnation();
     writerId = loop.getRandom().nextLong();
   }
 
@@ -119,7 +128,12 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
 
   /** Returns the latest accepted state, which {@link #getState} returns once it is durable. */
   public StoredClusterState getLatest() {
-    return publisher.getLatest();
+    return publisher.getLatest().stored();
+  }
+
+  /** Returns the encoding of {@link #getLatest}, which the caller must not modify. */
+  public byte[] getLatestValue() {
+    return publisher.getLatest().value();
   }
 
   /**
@@ -174,13 +188,28 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   }
 
   @Override
+  public BitSet getChangedPartitions() {
+    return publisher.getChangedPartitions();
+  }
+
+  @Override
   public void addListener(Consumer<ClusterState> listener) {
     publisher.addListener(listener);
   }
 
   @Override
   public void update(UnaryOperator<ClusterState> change, Runnable onComplete) {
-    updates.add(new Update(change, onComplete));
+    addUpdate(new Update(() -> change, /* isOffLoop= */ false, onComplete));
+  }
+
+  @Override
+  public void updateOffLoop(
+      Supplier<UnaryOperator<ClusterState>> prepareChange, Runnable onComplete) {
+    addUpdate(new Update(prepareChange, /* isOffLoop= */ true, onComplete));
+  }
+
+  private void addUpdate(Update update) {
+    updates.add(update);
     if (updates.size() == 1) {
       loop.execute(() -> writeUpdates(0));
     }
@@ -191,13 +220,35 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     requestRead(() -> publisher.runWhenPublished(onComplete));
   }
 
-  /** Accepts the state of a peer in this cluster if it is later, and stops if it has forked. */
-  public void handlePeerState(String peerId, StoredClusterState peerState) {
+  /**
+   * Accepts the state of a peer in this cluster if it is later, and stops if it has forked. Ignores
+   * a {@code copy} that holds no readable state. Then calls {@code onComplete}.
+   */
+  public void handlePeerCopy(String peerId, byte[] copy, Runnable onComplete) {
+    EncodedState known = publisher.getLatest();
+    loop.offloadControlTask(
+        () -> decodePeerCopy(known, copy),
+        peerState -> {
+          peerState.ifPresent(state -> handlePeerState(peerId, state));
+          onComplete.run();
+        });
+  }
+
+  private static Optional<EncodedState> decodePeerCopy(EncodedState known, byte[] copy) {
+    try {
+      return Optional.ofNullable(StoredClusterState.decodeCopy(copy)).map(known::encodeNext);
+    } catch (MalformedDataException e) {
+      return Optional.empty();
+    }
+  }
+
+  private void handlePeerState(String peerId, EncodedState encoded) {
+    StoredClusterState peerState = encoded.stored();
     if (getLatest().includesState(peerState)) {
       return;
     }
     if (peerState.includesState(getLatest())) {
-      acceptState(peerState);
+      acceptState(encoded);
     } else {
       setRefusal(
           new MetadataRefusal(
@@ -246,32 +297,64 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     if (isStopped) {
       return;
     }
-    StoredClusterState base = getLatest();
-    if (refusal != null || base.keyVersion() == MetadataStore.ABSENT_VERSION) {
+    EncodedState base = publisher.getLatest();
+    if (refusal != null || base.stored().keyVersion() == MetadataStore.ABSENT_VERSION) {
       readAndWriteUpdates();
       return;
     }
     int updateCount = updates.size();
-    ClusterState changedState = base.state();
-    for (int index = 0; index < updateCount; index++) {
-      changedState = updates.get(index).change().apply(changedState);
+    ClusterState baseState = base.stored().state();
+    ClusterState loopResult = applyChanges(baseState, prepareChanges(/* isOffLoop= */ false));
+    List<UnaryOperator<ClusterState>> offLoopChanges = prepareChanges(/* isOffLoop= */ true);
+    boolean mustWrite = baseState.version() <= unresolvedVersion;
+    long attemptWriterId = writerId;
+    loop.offloadControlTask(
+        () ->
+            Optional.of(applyChanges(loopResult, offLoopChanges))
+                .filter(changedState -> mustWrite || !changedState.equals(baseState))
+                .map(changedState -> StateWrite.encode(base, changedState, attemptWriterId)),
+        write -> {
+          if (isStopped) {
+            return;
+          }
+          if (write.isEmpty()) {
+            completeUpdates(refreshedCount);
+          } else if (refusal != null
+              || getLatest().state().version() != baseState.version()
+              || (!write.get().fitsInRequest() && discardOversizedUpdate(base))) {
+            writeUpdates(refreshedCount);
+          } else {
+            sendWrite(write.get(), updateCount);
+          }
+        });
+  }
+
+  private List<UnaryOperator<ClusterState>> prepareChanges(boolean isOffLoop) {
+    return List.copyOf(updates).stream()
+        .filter(update -> update.isOffLoop() == isOffLoop)
+        .map(update -> update.prepareChange().get())
+        .toList();
+  }
+
+  private static ClusterState applyChanges(
+      ClusterState state, List<UnaryOperator<ClusterState>> changes) {
+    ClusterState changedState = state;
+    for (UnaryOperator<ClusterState> change : changes) {
+      changedState = change.apply(changedState);
     }
-    if (changedState.equals(base.state()) && base.state().version() > unresolvedVersion) {
-      completeUpdates(refreshedCount);
-      return;
-    }
-    StoredClusterState successor = base.createSuccessor(changedState, writerId);
-    if (!successor.fitsInRequest() && discardOversizedUpdate(base)) {
-      writeUpdates(refreshedCount);
-      return;
-    }
-    successor.write(
+    return changedState;
+  }
+
+  /** Makes one attempt to write the first {@code updateCount} updates. */
+  private void sendWrite(StateWrite write, int updateCount) {
+    StoredClusterState base = write.base().stored();
+    StoredClusterState successor = write.successor().stored();
+    write.send(
         metadataStore,
-        new MetadataStore.VersionedValue(base.encodeValue(), base.keyVersion()),
         result -> {
           if (result == MetadataStore.WriteResult.SUCCESS) {
             if (refusal == null) {
-              acceptState(successor);
+              acceptState(write.successor());
             }
             if (getLatest().includesState(successor)) {
               writeBackoff.resetDelay();
@@ -288,20 +371,25 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
         });
   }
 
-  /** Makes the first change that exceeds the limit complete without effect, if there is one. */
-  private boolean discardOversizedUpdate(StoredClusterState base) {
-    ClusterState state = base.state();
+  /**
+   * Makes the first change that exceeds the limit complete without effect, if there is one. This is
+   * so rare that it runs on the loop.
+   */
+  private boolean discardOversizedUpdate(EncodedState base) {
+    ClusterState state = base.stored().state();
     for (int index = 0; index < updates.size(); index++) {
       Update update = updates.get(index);
-      ClusterState changedState = update.change().apply(state);
+      ClusterState changedState = update.prepareChange().get().apply(state);
       if (!changedState.equals(state)
-          && !base.createSuccessor(changedState, writerId).fitsInRequest()) {
+          && !StateWrite.encode(base, changedState, writerId).fitsInRequest()) {
         LOGGER.error(
             "Node {} discards a change of the cluster state that exceeds ZooKeeper's request limit: maxBytes={} consumerCount={}. Drop the obsolete consumers.",
             nodeId,
             StoredClusterState.MAX_WRITE_BYTES,
             changedState.consumers().registrations().size());
-        updates.set(index, new Update(UnaryOperator.identity(), update.onComplete()));
+        updates.set(
+            index,
+            new Update(UnaryOperator::identity, /* isOffLoop= */ false, update.onComplete()));
         return true;
       }
       state = changedState;
@@ -347,7 +435,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       return;
     }
     int callbackCount = readCallbacks.size();
-    StoredClusterState known = getLatest();
+    EncodedState known = publisher.getLatest();
     long initialPromiseCount = promiseCount;
     metadataStore.read(
         StoredClusterState.KEY,
@@ -356,27 +444,42 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
             return;
           }
           hasReadFailed = value == null;
-          if (value == null || !verifyValue(value, known, initialPromiseCount)) {
+          if (value == null) {
             readBackoff.scheduleRetry(loop, this::readState);
-            return;
+          } else if (value.version() == MetadataStore.ABSENT_VERSION) {
+            setRefusal(MetadataRefusal.ABSENT);
+            readBackoff.scheduleRetry(loop, this::readState);
+          } else {
+            loop.offloadControlTask(
+                () -> known.decodeNext(value),
+                decoded -> {
+                  if (!isStopped
+                      && verifyValue(value, decoded, known.stored(), initialPromiseCount)) {
+                    completeReads(callbackCount);
+                  } else {
+                    readBackoff.scheduleRetry(loop, this::readState);
+                  }
+                });
           }
-          readBackoff.resetDelay();
-          List<Runnable> completed = removeFirst(readCallbacks, callbackCount);
-          if (!readCallbacks.isEmpty()) {
-            loop.execute(this::readState);
-          }
-          completed.forEach(Runnable::run);
         });
+  }
+
+  private void completeReads(int callbackCount) {
+    readBackoff.resetDelay();
+    List<Runnable> completed = removeFirst(readCallbacks, callbackCount);
+    if (!readCallbacks.isEmpty()) {
+      loop.execute(this::readState);
+    }
+    completed.forEach(Runnable::run);
   }
 
   /** Accepts or refuses the result of a read that started when {@code known} was the latest. */
   private boolean verifyValue(
-      MetadataStore.VersionedValue value, StoredClusterState known, long initialPromiseCount) {
-    if (value.version() == MetadataStore.ABSENT_VERSION) {
-      setRefusal(MetadataRefusal.ABSENT);
-      return false;
-    }
-    StoredClusterState stored = StoredClusterState.decode(value);
+      MetadataStore.VersionedValue value,
+      EncodedState decoded,
+      StoredClusterState known,
+      long initialPromiseCount) {
+    StoredClusterState stored = decoded.stored();
     if (!stored.state().clusterId().equals(known.state().clusterId())) {
       setRefusal(
           new MetadataRefusal(
@@ -400,7 +503,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     if (initialPromiseCount == promiseCount) {
       endedPromiseCount = promiseCount;
     }
-    acceptState(stored);
+    acceptState(decoded);
     return getLatest().includesState(stored);
   }
 
@@ -411,15 +514,37 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     }
   }
 
-  /** A watch may lag, so only a read can show that the metadata store was rolled back. */
+  /** Applies one delta at a time. A later one covers those that have arrived meanwhile. */
   private void applyDelta(StoredStateDelta delta) {
-    if (delta.getKeyVersion() == getLatest().keyVersion()) {
+    if (isApplyingDelta || delta.getKeyVersion() == getLatest().keyVersion()) {
       return;
     }
-    StoredClusterState stored = refusal == null ? delta.applyTo(getLatest()) : null;
-    if (stored != null) {
-      acceptState(stored);
-    } else if (!isReadingAfterDelta) {
+    if (refusal != null) {
+      readAfterDelta(delta);
+      return;
+    }
+    isApplyingDelta = true;
+    EncodedState base = publisher.getLatest();
+    long initialPromiseCount = promiseCount;
+    loop.offloadControlTask(
+        () -> Optional.ofNullable(base.applyDelta(delta)),
+        result -> {
+          isApplyingDelta = false;
+          // After a refusal or a promise, the delta may hold a state that the store has lost.
+          if (result.isPresent() && refusal == null && promiseCount == initialPromiseCount) {
+            acceptState(result.get());
+          } else {
+            readAfterDelta(delta);
+          }
+          if (watchedDelta != null && watchedDelta != delta) {
+            applyDelta(watchedDelta);
+          }
+        });
+  }
+
+  /** A watch may lag, so only a read can show that the metadata store was rolled back. */
+  private void readAfterDelta(StoredStateDelta delta) {
+    if (!isReadingAfterDelta) {
       isReadingAfterDelta = true;
       requestRead(
           () -> {
@@ -434,8 +559,9 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     }
   }
 
-  /** Makes {@code stored} the latest state, if it includes the present one. */
-  private void acceptState(StoredClusterState stored) {
+  /** Makes {@code encoded} the latest state, if it includes the present one. */
+  private void acceptState(EncodedState encoded) {
+    StoredClusterState stored = encoded.stored();
     long rebuiltVersion = stored.lineage().getRebuiltVersion();
     if (isStopped || rebuiltVersion < promisedVersion || !stored.includesState(getLatest())) {
       return;
@@ -453,7 +579,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
           new NodeRestartException(
               "An operator has given up state that this node's data directory may hold"));
     } else if (node.incarnation() == incarnation) {
-      publisher.submitState(stored);
+      publisher.submitState(encoded);
     } else if (node.incarnation() < incarnation
         || stored.lineage().isAssignedByRebuild(node.incarnation())) {
       stopNode(

@@ -6,8 +6,6 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ClusterDelta;
-import io.puffinwal.protocol.message.ClusterStateResponse;
-import io.puffinwal.protocol.message.Message;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -68,17 +66,18 @@ public final class ChangeAges {
     return ages;
   }
 
-  /** Returns a delta from {@code baseVersion} to {@code state}, or else the whole state. */
-  Message describeChanges(ClusterState state, int checksum, long baseVersion) {
-    long versionLag = state.version() - baseVersion;
-    if (versionLag > nodeSetAge) {
-      return new ClusterStateResponse(state);
-    }
+  /** Returns true if a delta can span the last {@code versionCount} versions. */
+  boolean coversVersions(long versionCount) {
+    return versionCount <= nodeSetAge;
+  }
+
+  /** Returns the delta from {@code baseVersion}, which these ages must cover, to {@code state}. */
+  ClusterDelta encodeDelta(ClusterState state, long baseVersion) {
     return new ClusterDelta(
         baseVersion,
         state.version(),
-        checksum,
-        Wire.encode(out -> encodeChanges(state, versionLag, out)));
+        ClusterStateCodec.computeChecksum(state),
+        Wire.encode(out -> encodeChanges(state, state.version() - baseVersion, out)));
   }
 
   int getNodeSetAge() {

@@ -1,8 +1,10 @@
 package io.puffinwal.server.metadata;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** A running node's view of the cluster state. Used on its event loop, where callbacks run too. */
@@ -28,7 +30,16 @@ public interface ClusterStateStore {
   /** Returns the latest state that may count votes. It trails {@link #getState}. */
   ConfirmedState getConfirmedState();
 
-  /** Calls {@code listener} after each change of {@link #getState}, before any other callback. */
+  /**
+   * Returns the partitions whose membership the last change of {@link #getState} has changed. The
+   * caller must not modify the set.
+   */
+  BitSet getChangedPartitions();
+
+  /**
+   * Calls {@code listener} after each change of {@link #getState}, before any other callback.
+   * Appends wait for all listeners, so each may do only trivial work per changed partition.
+   */
   void addListener(Consumer<ClusterState> listener);
 
   /**
@@ -39,6 +50,13 @@ public interface ClusterStateStore {
    * the metadata store's size limit, it completes without effect.
    */
   void update(UnaryOperator<ClusterState> change, Runnable onComplete);
+
+  /**
+   * Like {@link #update}, for a change that visits many partitions. Before each run, {@code
+   * prepareChange} is called on the loop. The change that it returns runs in a control task, so it
+   * must use no state of the loop. It runs after the pending changes of {@link #update}.
+   */
+  void updateOffLoop(Supplier<UnaryOperator<ClusterState>> prepareChange, Runnable onComplete);
 
   /** Calls {@code onComplete} once {@link #getState} is at least as recent as this call. */
   void refresh(Runnable onComplete);

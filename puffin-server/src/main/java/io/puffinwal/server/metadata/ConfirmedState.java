@@ -1,14 +1,17 @@
 package io.puffinwal.server.metadata;
 
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.message.ClusterDelta;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,14 +20,19 @@ import org.jspecify.annotations.Nullable;
  * its generations would then be assigned again. Not thread-safe.
  */
 public final class ConfirmedState {
+  private final EventLoop loop;
   private final List<Runnable> listeners = new ArrayList<>();
   private @Nullable StoredClusterState confirmed;
 
-  /** The checksum of {@link #confirmed}; null until a client requests that state. */
-  private @Nullable Integer checksum;
+  /**
+   * The responses to requests for {@link #confirmed}, by base version. Nearly all clients ask for
+   * the same delta, and there are at most {@link ChangeAges#MAX_AGE} others.
+   */
+  private final Map<Long, PendingDelta> deltaByBaseVersion = new HashMap<>();
 
-  /** Nearly all clients ask for the same delta. */
-  private @Nullable Message lastChanges;
+  public ConfirmedState(EventLoop loop) {
+    this.loop = loop;
+  }
 
   /** Returns null until this process has confirmed a state. */
   public @Nullable ClusterState findState() {
@@ -36,23 +44,29 @@ public final class ConfirmedState {
     return confirmed == null ? 0 : confirmed.state().version();
   }
 
-  /** Returns the response to {@code request}. */
-  public Message describeChanges(GetClusterDelta request) {
+  /** Passes the response to {@code request} to {@code onResponse}, possibly during this call. */
+  public void describeChanges(GetClusterDelta request, Consumer<Message> onResponse) {
     if (confirmed == null) {
-      return Failure.ofUnavailable("the node has not reached a majority of zones since its start");
+      onResponse.accept(
+          Failure.ofUnavailable("the node has not reached a majority of zones since its start"));
+    } else if (request.baseVersion() == GetClusterDelta.WHOLE_STATE.baseVersion()
+        || !confirmed.ages().coversVersions(getVersion() - request.baseVersion())) {
+      onResponse.accept(new ClusterStateResponse(confirmed.state()));
+    } else {
+      encodeDelta(confirmed, Math.min(request.baseVersion(), getVersion()))
+          .runWhenEncoded(onResponse);
     }
-    if (checksum == null) {
-      checksum = ClusterStateCodec.computeChecksum(confirmed.state());
-    }
-    if (request.baseVersion() == GetClusterDelta.WHOLE_STATE.baseVersion()) {
-      return new ClusterStateResponse(confirmed.state());
-    }
-    if (lastChanges instanceof ClusterDelta delta && delta.baseVersion() == request.baseVersion()) {
-      return delta;
-    }
-    lastChanges =
-        confirmed.ages().describeChanges(confirmed.state(), checksum, request.baseVersion());
-    return lastChanges;
+  }
+
+  private PendingDelta encodeDelta(StoredClusterState stored, long baseVersion) {
+    return deltaByBaseVersion.computeIfAbsent(
+        baseVersion,
+        _ -> {
+          var pending = new PendingDelta();
+          loop.offloadControlTask(
+              () -> stored.ages().encodeDelta(stored.state(), baseVersion), pending::complete);
+          return pending;
+        });
   }
 
   /** Calls {@code listener} after each change. */
@@ -62,10 +76,34 @@ public final class ConfirmedState {
 
   public void advanceTo(StoredClusterState stored) {
     if (stored.state().version() > getVersion()) {
+      long previousVersion = getVersion();
       confirmed = stored;
-      checksum = null;
-      lastChanges = null;
+      deltaByBaseVersion.clear();
+      if (previousVersion > 0 && stored.ages().coversVersions(getVersion() - previousVersion)) {
+        // Commits wait for this delta, so it is encoded while the clients' requests are on the way.
+        encodeDelta(stored, previousVersion);
+      }
       listeners.forEach(Runnable::run);
+    }
+  }
+
+  /** A delta, and the requests that wait while it is encoded. */
+  private static final class PendingDelta {
+    private final List<Consumer<Message>> waiters = new ArrayList<>();
+    private @Nullable ClusterDelta delta;
+
+    void runWhenEncoded(Consumer<Message> onResponse) {
+      if (delta == null) {
+        waiters.add(onResponse);
+      } else {
+        onResponse.accept(delta);
+      }
+    }
+
+    void complete(ClusterDelta encoded) {
+      delta = encoded;
+      waiters.forEach(waiter -> waiter.accept(encoded));
+      waiters.clear();
     }
   }
 }

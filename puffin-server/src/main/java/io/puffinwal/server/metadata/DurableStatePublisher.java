@@ -4,6 +4,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -26,7 +27,8 @@ public final class DurableStatePublisher {
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final Lineage.Write[] generationOrigins;
   private StoredClusterState published;
-  private StoredClusterState latest;
+  private EncodedState latest;
+  private BitSet changedPartitions = new BitSet();
   private boolean isWriting;
   private boolean isClosed;
 
@@ -34,7 +36,7 @@ public final class DurableStatePublisher {
   DurableStatePublisher(StateWriter writer, StoredClusterState durableState) {
     this.writer = writer;
     published = durableState;
-    latest = durableState;
+    latest = new EncodedState(durableState);
     generationOrigins = new Lineage.Write[durableState.state().partitions().size()];
     Arrays.fill(generationOrigins, durableState.lineage().getLastWrite());
   }
@@ -43,12 +45,16 @@ public final class DurableStatePublisher {
     return generationOrigins[partition];
   }
 
+  BitSet getChangedPartitions() {
+    return changedPartitions;
+  }
+
   StoredClusterState getPublished() {
     return published;
   }
 
   /** Returns the last submitted state, which may not be durable yet. */
-  StoredClusterState getLatest() {
+  EncodedState getLatest() {
     return latest;
   }
 
@@ -56,15 +62,15 @@ public final class DurableStatePublisher {
     listeners.add(listener);
   }
 
-  /** Publishes {@code stored} or a later state. It must include {@link #getLatest}. */
-  void submitState(StoredClusterState stored) {
-    latest = stored;
+  /** Publishes {@code state} or a later state. It must include {@link #getLatest}. */
+  void submitState(EncodedState state) {
+    latest = state;
     writeLatest();
   }
 
   /** Runs {@code task} once the latest state is published, which may be during this call. */
   void runWhenPublished(Runnable task) {
-    waiters.add(new Waiter(latest.state().version(), task));
+    waiters.add(new Waiter(latest.stored().state().version(), task));
     runWaiters();
   }
 
@@ -74,18 +80,20 @@ public final class DurableStatePublisher {
   }
 
   private void writeLatest() {
-    StoredClusterState written = latest;
+    StoredClusterState written = latest.stored();
     if (isClosed || isWriting || written.state().version() == published.state().version()) {
       return;
     }
     isWriting = true;
     writer.writeState(
-        written.encodeValue(),
+        latest.value(),
         () -> {
           if (isClosed) {
             return;
           }
-          updateGenerationOrigins(written);
+          changedPartitions = written.state().findChangedPartitions(published.state());
+          changedPartitions.stream()
+              .forEach(partition -> updateGenerationOrigin(partition, written));
           published = written;
           List.copyOf(listeners).forEach(listener -> listener.accept(written.state()));
           isWriting = false;
@@ -94,12 +102,10 @@ public final class DurableStatePublisher {
         });
   }
 
-  private void updateGenerationOrigins(StoredClusterState next) {
-    for (int partition = 0; partition < generationOrigins.length; partition++) {
-      if (next.state().getMembership(partition).generation()
-          != published.state().getMembership(partition).generation()) {
-        generationOrigins[partition] = next.lineage().getLastWrite();
-      }
+  private void updateGenerationOrigin(int partition, StoredClusterState next) {
+    if (next.state().getMembership(partition).generation()
+        != published.state().getMembership(partition).generation()) {
+      generationOrigins[partition] = next.lineage().getLastWrite();
     }
   }
 

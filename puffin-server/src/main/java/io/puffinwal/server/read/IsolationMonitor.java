@@ -4,7 +4,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
-import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.PartitionScanner;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -22,6 +22,7 @@ final class IsolationMonitor {
 
   private final NodeContext context;
   private final Runnable onUpdate;
+  private final PartitionScanner scanner;
   private final BitSet isolatedPartitions = new BitSet();
   private Set<String> unresponsiveNodeIds = Set.of();
   private Set<String> silentNodeIds = Set.of();
@@ -35,7 +36,14 @@ final class IsolationMonitor {
   IsolationMonitor(NodeContext context, Runnable onUpdate) {
     this.context = context;
     this.onUpdate = onUpdate;
-    context.cluster().addListener(_ -> updatePartitions());
+    scanner = new PartitionScanner(context.loop(), this::updatePartition, onUpdate);
+    context
+        .cluster()
+        .addListener(
+            _ -> {
+              scanner.addPartitions(context.cluster().getChangedPartitions());
+              onUpdate.run();
+            });
     context.loop().schedulePeriodically(CHECK_INTERVAL, this::checkPeers);
     context.loop().schedulePeriodically(CHECK_INTERVAL, this::checkJournal);
   }
@@ -68,19 +76,16 @@ final class IsolationMonitor {
     previousNodeIds.retainAll(unresponsiveNodeIds);
     if (!previousNodeIds.equals(silentNodeIds)) {
       silentNodeIds = previousNodeIds;
-      updatePartitions();
+      scanner.addPartitions(context.table().selectAllPartitions());
     }
   }
 
-  private void updatePartitions() {
-    for (Partition partition : context.table().getPartitions()) {
-      Membership membership = partition.getMembership();
-      // A silent target may have joined in a state that this node has not received.
-      int silentZoneMask =
-          membership.selectZones(member -> silentNodeIds.contains(member.targetNodeId()));
-      isolatedPartitions.set(
-          partition.getIndex(), Integer.bitCount(silentZoneMask) >= membership.getQuorumSize());
-    }
-    onUpdate.run();
+  private void updatePartition(int partition) {
+    Membership membership = context.table().getPartition(partition).getMembership();
+    // A silent target may have joined in a state that this node has not received.
+    int silentZoneMask =
+        membership.selectZones(member -> silentNodeIds.contains(member.targetNodeId()));
+    isolatedPartitions.set(
+        partition, Integer.bitCount(silentZoneMask) >= membership.getQuorumSize());
   }
 }

@@ -75,17 +75,21 @@ final class AntiEntropy {
     return synchronizedPartitions.cardinality();
   }
 
-  void updateMemberships() {
-    for (PartitionSynchronizer synchronizer : synchronizers) {
-      List<VoterComparison> previous = synchronizer.getComparisons();
-      if (synchronizer.updateMembership(round)) {
-        previous.forEach(comparison -> getPeer(comparison).getComparisons().remove(comparison));
-        synchronizer
-            .getComparisons()
-            .forEach(comparison -> getPeer(comparison).getComparisons().add(comparison));
-        updateStatus(synchronizer.getPartition());
-      }
+  void updateComparisons(int partition) {
+    PartitionSynchronizer synchronizer = synchronizers.get(partition);
+    if (synchronizer.isOutdated()) {
+      synchronizer
+          .getComparisons()
+          .forEach(comparison -> getPeer(comparison).getComparisons().remove(comparison));
+      synchronizer.updateMembership(round);
+      synchronizer
+          .getComparisons()
+          .forEach(comparison -> getPeer(comparison).getComparisons().add(comparison));
+      updateStatus(synchronizer.getPartition());
     }
+  }
+
+  void removeUnusedPeers() {
     peers.values().removeIf(peer -> peer.getComparisons().isEmpty());
   }
 

@@ -102,7 +102,9 @@ final class Backfiller {
     urgentPartitions.clear();
     for (PartitionSynchronizer synchronizer : synchronizers) {
       Partition partition = synchronizer.getPartition();
-      if (partition.isVoter() && partition.getMissingRecordCount() > 0) {
+      if (partition.isVoter()
+          && partition.getMissingRecordCount() > 0
+          && !synchronizer.isOutdated()) {
         queuePartition(synchronizer);
       }
     }

@@ -74,15 +74,18 @@ final class PartitionSynchronizer {
         return false;
       }
     }
-    return partition.isVoter();
+    return partition.isVoter() && !isOutdated();
   }
 
-  /** Returns true if the comparisons may have changed. */
-  boolean updateMembership(long round) {
-    // Every change of a voter raises the generation.
-    if (partition.getMembership().generation() == generation) {
-      return false;
-    }
+  /**
+   * Returns true from a change of the membership until {@link #updateMembership}. Every change of a
+   * voter raises the generation.
+   */
+  boolean isOutdated() {
+    return partition.getMembership().generation() != generation;
+  }
+
+  void updateMembership(long round) {
     generation = partition.getMembership().generation();
     long memberId = partition.isVoter() ? partition.getMemberId() : -1;
     Map<Member, VoterComparison> previous = new HashMap<>();
@@ -102,7 +105,6 @@ final class PartitionSynchronizer {
       voterSinceNanos = context.loop().getNanoTime();
       isSubstitute = hasActivePredecessor(node -> node.condition() != NodeInfo.Condition.HEALTHY);
     }
-    return true;
   }
 
   private boolean hasActivePredecessor(Predicate<NodeInfo> filter) {

@@ -114,7 +114,7 @@ final class PeerSynchronizer {
       while (nextIndex < passComparisons.size() && byteCount < scratch.capacity()) {
         VoterComparison comparison = passComparisons.get(nextIndex);
         // A replaced comparison must not consume the flags of its successor.
-        if (!comparison.hasNextSection() || !comparisons.contains(comparison)) {
+        if (!comparison.hasNextSection() || !comparison.isCurrent()) {
           nextIndex++;
           continue;
         }
@@ -203,7 +203,7 @@ final class PeerSynchronizer {
 
     void sendPage() {
       // R20: a node that has stopped voting passes on no state.
-      if (!comparisons.contains(comparison)) {
+      if (!comparison.isCurrent()) {
         finishDelivery();
         return;
       }
@@ -223,7 +223,7 @@ final class PeerSynchronizer {
     private void handleResponse(Message message) {
       if (message instanceof SynchronizeResponse response
           && response.isApplied()
-          && comparisons.contains(comparison)) {
+          && comparison.isCurrent()) {
         hasRefusal |= response.result() == Result.FULL;
         response.deletedIds().forEach(context.table()::deleteIfPresent);
         if (!summaries.isEmpty()) {

@@ -6,9 +6,12 @@ import io.puffinwal.protocol.message.CompleteTail;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.PartitionScanner;
 import io.puffinwal.server.replica.RepairStatus;
 import io.puffinwal.server.session.Dispatcher;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Runs the background tasks of all partitions, spread evenly over the scan interval. */
 public final class RepairService {
@@ -24,10 +27,15 @@ public final class RepairService {
   private final TombstoneCollector tombstoneCollector;
   private final OrphanCollector orphanCollector;
   private final int sliceCount;
+
+  /** Each partition's generation when its counts and comparisons were last updated. */
+  private final long[] generations;
+
+  private long generationSum;
   private int nextSlice;
-  private int voterCount;
-  private int joiningCount;
-  private int historyCount;
+  private final BitSet voterPartitions = new BitSet();
+  private final BitSet joiningPartitions = new BitSet();
+  private final BitSet historyPartitions = new BitSet();
 
   public RepairService(NodeContext context, RepairSettings settings) {
     this.context = context;
@@ -41,6 +49,7 @@ public final class RepairService {
     historyReleaser = new HistoryReleaser(context);
     tombstoneCollector = new TombstoneCollector(context, antiEntropy, voterRequests);
 
+    generations = new long[synchronizers.size()];
     sliceCount = Math.min(MAX_SLICE_COUNT, synchronizers.size());
   }
 
@@ -54,8 +63,17 @@ public final class RepairService {
         (session, requestId, request) ->
             tailCompleter.completeTail(context.table().findReplica(request.id())));
     context.table().setConflictListener(new ConflictReporter(context));
-    context.cluster().addListener(state -> handleClusterState());
-    handleClusterState();
+    var scanner =
+        new PartitionScanner(context.loop(), this::updatePartition, antiEntropy::removeUnusedPeers);
+    context
+        .cluster()
+        .addListener(
+            _ -> {
+              scanner.addPartitions(context.cluster().getChangedPartitions());
+              tombstoneCollector.stampTombstones();
+            });
+    IntStream.range(0, generations.length).forEach(this::updatePartition);
+    tombstoneCollector.stampTombstones();
     context
         .loop()
         .schedulePeriodically(settings.scanInterval().dividedBy(sliceCount), this::scanSlice);
@@ -69,39 +87,38 @@ public final class RepairService {
             });
   }
 
-  /** Returns the current status, in constant time because the controller polls it. */
+  /** Returns the current status. It visits no partition, because the controller polls it. */
   public RepairStatus getStatus() {
+    int voterCount = voterPartitions.cardinality();
     return new RepairStatus(
         voterCount,
-        joiningCount,
+        joiningPartitions.cardinality(),
         voterCount - antiEntropy.countSynchronizedPartitions(),
         context.table().getMissingRecordCount(),
         context.table().getMissingOrphanRecordCount(),
-        historyCount,
+        historyPartitions.cardinality(),
         backfiller.getRepairedBytes(),
-        backfiller.getRepairedRecordCount());
+        backfiller.getRepairedRecordCount(),
+        generationSum);
   }
 
-  private void handleClusterState() {
-    voterCount = 0;
-    joiningCount = 0;
-    historyCount = 0;
-    for (Partition partition : context.table().getPartitions()) {
-      if (partition.isVoter()) {
-        voterCount++;
-        // A new partition's first voter needs no source, but serves nothing until a quorum has
-        // joined.
-        Membership membership = partition.getMembership();
-        int joinedZoneMask = membership.selectZones(member -> member.memberId() > 0);
-        joiningCount += Integer.bitCount(joinedZoneMask) < membership.getQuorumSize() ? 1 : 0;
-      } else if (partition.isJoinTarget()) {
-        joiningCount++;
-      } else if (partition.getMembership().involvesNode(context.table().getNodeId())) {
-        historyCount++;
-      }
-    }
-    antiEntropy.updateMemberships();
-    tombstoneCollector.stampTombstones();
+  private void updatePartition(int index) {
+    Partition partition = context.table().getPartition(index);
+    Membership membership = partition.getMembership();
+    // A new partition's first voter needs no source, but serves nothing until a quorum has joined.
+    boolean isJoining =
+        partition.isVoter()
+            ? Integer.bitCount(membership.selectZones(member -> member.memberId() > 0))
+                < membership.getQuorumSize()
+            : partition.isJoinTarget();
+    generationSum += membership.generation() - generations[index];
+    generations[index] = membership.generation();
+    antiEntropy.updateComparisons(index);
+    voterPartitions.set(index, partition.isVoter());
+    joiningPartitions.set(index, isJoining);
+    historyPartitions.set(
+        index,
+        !partition.isVoter() && !isJoining && membership.involvesNode(context.table().getNodeId()));
   }
 
   private void scanSlice() {

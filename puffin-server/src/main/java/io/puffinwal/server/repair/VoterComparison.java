@@ -85,6 +85,7 @@ final class VoterComparison {
   private final Partition partition;
   private final PartitionDigests digests;
   private final Member member;
+  private final long ownMemberId;
   private final int zoneIndex;
   private final Map<Integer, Mismatch> mismatches = new LinkedHashMap<>();
   private final ArrayDeque<Mismatch> queuedMismatches = new ArrayDeque<>(0);
@@ -123,6 +124,7 @@ final class VoterComparison {
     this.zoneIndex = zoneIndex;
     digests = partition.getDigests();
     member = partition.getMembership().members().get(zoneIndex);
+    ownMemberId = partition.getMemberId();
     requiredRound = round + 1;
     outageEndRound = round + SUSPECT_ROUNDS;
     digests.markUnverified(0, 0, 1 << zoneIndex);
@@ -134,6 +136,13 @@ final class VoterComparison {
 
   Member getMember() {
     return member;
+  }
+
+  /** Returns false, permanently, once this node or the voter has left the partition. */
+  boolean isCurrent() {
+    return partition.isVoter()
+        && partition.getMemberId() == ownMemberId
+        && partition.getMembership().members().get(zoneIndex).equals(member);
   }
 
   /** Returns true if the voter last reported that it holds every record. */

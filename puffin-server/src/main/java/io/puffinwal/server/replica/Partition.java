@@ -46,6 +46,7 @@ public final class Partition {
     this.nodeId = nodeId;
     this.zoneIndex = zoneIndex;
     this.membership = membership;
+    updateMembership(membership);
   }
 
   public int getIndex() {

@@ -11,6 +11,8 @@ package io.puffinwal.server.replica;
  * @param historyPartitionCount partitions whose records it holds as a former member
  * @param repairedBytes record bytes copied from peers since the start
  * @param repairedRecordCount the number of those records
+ * @param generationSum the sum of the generations that the partition counts refer to. For some
+ *     milliseconds after a change, it is less than that of the node's cluster state
  */
 public record RepairStatus(
     int voterCount,
@@ -20,4 +22,5 @@ public record RepairStatus(
     long missingOrphanRecordCount,
     int historyPartitionCount,
     long repairedBytes,
-    long repairedRecordCount) {}
+    long repairedRecordCount,
+    long generationSum) {}

@@ -14,6 +14,7 @@ import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -89,7 +90,7 @@ public final class ReplicaTable {
     for (Membership membership : state.partitions()) {
       partitions.add(new Partition(partitions.size(), nodeId, zoneIndex, membership));
     }
-    updateClusterState(state);
+    updateClusterState(state, new BitSet());
     for (StoredLog log : store.listLogs()) {
       if (DeletedLogPage.isPageId(log.getId())) {
         deletedLogs.registerPage(log);
@@ -161,6 +162,13 @@ public final class ReplicaTable {
 
   public List<Partition> getPartitions() {
     return Collections.unmodifiableList(partitions);
+  }
+
+  /** Returns a new set of the indexes of all partitions. */
+  public BitSet selectAllPartitions() {
+    BitSet indexes = new BitSet();
+    indexes.set(0, partitions.size());
+    return indexes;
   }
 
   /**
@@ -344,16 +352,19 @@ public final class ReplicaTable {
     return Result.OK;
   }
 
-  public void updateClusterState(ClusterState state) {
+  public void updateClusterState(ClusterState state, BitSet changedPartitions) {
     storedTombstoneGeneration = state.tombstoneGeneration();
     raiseTombstoneGeneration(storedTombstoneGeneration);
-    missingRecordCount = 0;
-    missingOrphanRecordCount = 0;
-    for (Partition partition : partitions) {
-      partition.updateMembership(state.getMembership(partition.getIndex()));
-      missingRecordCount += partition.isVoter() ? partition.missingRecordCount : 0;
-      missingOrphanRecordCount += partition.isVoter() ? partition.missingOrphanRecordCount : 0;
-    }
+    changedPartitions.stream()
+        .forEach(index -> updateMembership(partitions.get(index), state.getMembership(index)));
+  }
+
+  private void updateMembership(Partition partition, Membership membership) {
+    int voterChange = partition.isVoter() ? -1 : 0;
+    partition.updateMembership(membership);
+    voterChange += partition.isVoter() ? 1 : 0;
+    missingRecordCount += voterChange * partition.missingRecordCount;
+    missingOrphanRecordCount += voterChange * partition.missingOrphanRecordCount;
   }
 
   /**

@@ -46,8 +46,6 @@ public final class NodeReporter {
   private final HealthSignal signal;
   private final WriteStallDetector writeStalls;
   private final PartitionSizeScanner sizeScanner;
-  private ClusterState state;
-  private long generationSum;
   private StoreStatistics lastStatistics;
   private long lastSampleNanos;
   private int idleSampleCount;
@@ -70,10 +68,8 @@ public final class NodeReporter {
     this.loop = loop;
     this.store = store;
     this.stateStore = stateStore;
-    state = stateStore.getState();
     this.repairStatus = repairStatus;
     sizeScanner = new PartitionSizeScanner(partitions);
-    generationSum = sumGenerations(state);
     int stallSampleCount = (int) Math.max(1, stallTimeout.dividedBy(SAMPLE_INTERVAL));
     signal = new HealthSignal(stallSampleCount);
     writeStalls = new WriteStallDetector((long) WRITE_TIMEOUT_FACTOR * stallSampleCount);
@@ -93,7 +89,6 @@ public final class NodeReporter {
       Duration stallTimeout) {
     var reporter =
         new NodeReporter(loop, store, stateStore, partitions, repairStatus, stallTimeout);
-    stateStore.addListener(reporter::updateState);
     loop.schedulePeriodically(SAMPLE_INTERVAL, reporter::sampleStore);
     reporter.sampleQueueDelay();
     return reporter;
@@ -107,7 +102,7 @@ public final class NodeReporter {
   public NodeReport createReport(boolean isActiveController, boolean includesPartitionSizes) {
     RepairStatus repair = repairStatus.get();
     return new NodeReport(
-        generationSum,
+        repair.generationSum(),
         isActiveController,
         lastStatistics.capacityBytes(),
         lastStatistics.usedBytes(),
@@ -122,7 +117,7 @@ public final class NodeReporter {
         repair.repairedBytes(),
         stateStore.findRefusal().map(MetadataRefusal::formatMessage).orElse(""),
         isDiskStalled(),
-        state.version(),
+        stateStore.getState().version(),
         Math.max(1, stateStore.getConfirmedState().getVersion()),
         Math.max(1, lastStatistics.nearlyFullBytes()),
         includesPartitionSizes ? sizeScanner.getSizes() : List.of(),
@@ -133,11 +128,6 @@ public final class NodeReporter {
   /** See {@link NodeReport#isDiskStalled}. */
   public boolean isDiskStalled() {
     return writeStalls.isStalled();
-  }
-
-  private void updateState(ClusterState newState) {
-    state = newState;
-    generationSum = sumGenerations(newState);
   }
 
   /**
@@ -159,6 +149,7 @@ public final class NodeReporter {
 
   private void sampleStore() {
     StoreStatistics statistics = store.getStatistics();
+    ClusterState state = stateStore.getState();
     long nowNanos = loop.getNanoTime();
     signal.finishInterval(lastStatistics, statistics);
     double elapsedSeconds = Math.max(SAMPLE_INTERVAL.toNanos(), nowNanos - lastSampleNanos) / 1e9;

@@ -98,8 +98,10 @@ public final class SessionManager {
     dispatcher.register(
         MessageType.GET_CLUSTER_DELTA,
         (session, requestId, request) ->
-            session.respond(
-                requestId, cluster.getConfirmedState().describeChanges((GetClusterDelta) request)));
+            cluster
+                .getConfirmedState()
+                .describeChanges(
+                    (GetClusterDelta) request, response -> session.respond(requestId, response)));
     new SlowLogService(loop, sessions).registerHandlers(dispatcher);
     cluster.addListener(state -> closeOlderSessions(state.featureLevel()));
     cluster.addListener(this::closeSessionsOfRemovedNodes);

@@ -209,9 +209,8 @@ class ChangeAgesTest {
   }
 
   private Message describeChanges(long baseVersion) {
-    return stored
-        .ages()
-        .describeChanges(
-            stored.state(), ClusterStateCodec.computeChecksum(stored.state()), baseVersion);
+    return stored.ages().coversVersions(stored.state().version() - baseVersion)
+        ? stored.ages().encodeDelta(stored.state(), baseVersion)
+        : new ClusterStateResponse(stored.state());
   }
 }

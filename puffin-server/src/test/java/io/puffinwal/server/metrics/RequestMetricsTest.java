@@ -32,11 +32,11 @@ class RequestMetricsTest {
 
   @Test
   void estimatesMissingBytesFromAppendedAndRepairedRecords() {
-    assertThat(metrics.estimateMissingBytes(new RepairStatus(1, 0, 0, 50, 0, 0, 0, 0))).isZero();
+    assertThat(metrics.estimateMissingBytes(new RepairStatus(1, 0, 0, 50, 0, 0, 0, 0, 0))).isZero();
 
     metrics.recordAppend(3, 100);
 
-    assertThat(metrics.estimateMissingBytes(new RepairStatus(1, 0, 0, 50, 0, 0, 300, 1)))
+    assertThat(metrics.estimateMissingBytes(new RepairStatus(1, 0, 0, 50, 0, 0, 300, 1, 0)))
         .isEqualTo(5000);
   }
 }

@@ -7,6 +7,7 @@ import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The release and the clock error of each machine, which its processes get at their start. */
 public final class Installations {
@@ -17,6 +18,7 @@ public final class Installations {
   private final RandomSource random;
   private final long maxClockOffsetMillis;
   private double oldFraction;
+  private @Nullable Duration maxControlTaskDuration;
 
   /** A new machine has the old release with the probability {@code oldFraction}. */
   public Installations(RandomSource random, double oldFraction, Duration maxClockOffset) {
@@ -40,6 +42,12 @@ public final class Installations {
     oldFraction = 0;
   }
 
+  /** See {@link SimulatedProcess#setControlTaskDuration}. It applies to further processes. */
+  public Installations withMaxControlTaskDuration(Duration duration) {
+    maxControlTaskDuration = duration;
+    return this;
+  }
+
   int getInitialFeatureLevel() {
     return (oldFraction > 0 ? OLD_RELEASE : Release.CURRENT).maxFeatureLevel();
   }
@@ -52,6 +60,9 @@ public final class Installations {
                 !host.name().equals("operator") && random.drawChance(oldFraction)
                     ? OLD_RELEASE
                     : Release.CURRENT));
+    if (maxControlTaskDuration != null) {
+      process.setControlTaskDuration(Duration.ofNanos(10_000), maxControlTaskDuration);
+    }
     process.shiftWallClock(Duration.ofMillis(random.nextLong(maxClockOffsetMillis + 1)));
   }
 }

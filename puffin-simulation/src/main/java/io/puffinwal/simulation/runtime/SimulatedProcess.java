@@ -9,6 +9,8 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -28,6 +30,8 @@ public final class SimulatedProcess implements EventLoop {
   private long cpuNanos;
   private CpuCost cpuCost = CpuCost.NONE;
   private long handshakeNanos;
+  private long minControlTaskNanos = 1000;
+  private long maxControlTaskNanos = 100_000;
   private Release release = Release.CURRENT;
 
   /** The simulated time at which the work so far is finished. */
@@ -54,6 +58,20 @@ public final class SimulatedProcess implements EventLoop {
   @Override
   public void executeInGroup(SchedulingGroup group, Runnable task) {
     taskScheduler.submitTask(group, task);
+  }
+
+  /** The task uses another core for a random time, during which this loop runs its other events. */
+  @Override
+  public <T> void offloadControlTask(Supplier<T> task, Consumer<T> onResult) {
+    deliverAfter(
+        random.drawLogUniform(minControlTaskNanos, maxControlTaskNanos),
+        () -> onResult.accept(task.get()));
+  }
+
+  /** Sets the bounds of the log-uniform duration of each further {@link #offloadControlTask}. */
+  public void setControlTaskDuration(Duration min, Duration max) {
+    minControlTaskNanos = min.toNanos();
+    maxControlTaskNanos = max.toNanos();
   }
 
   @Override

@@ -213,7 +213,7 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
             1,
             getStoredState().keyVersion());
     metadata.putState(rebuilt);
-    store.handlePeerState("b0", StoredClusterState.decodeCopy(rebuilt.encodeValue()));
+    store.handlePeerCopy("b0", rebuilt.encodeValue(), () -> {});
     runUntilIdle();
 
     assertThat(fatalErrors).isEmpty();
@@ -378,6 +378,84 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
 
     assertThat(store.findRefusal()).isEmpty();
     assertThat(store.getLatest().state().controllerNodeId()).isEqualTo("a0");
+  }
+
+  @Test
+  void dropsLostStateWhoseDecodingOutlastsPromise() {
+    var backup = metadata.copyValues();
+    setControlTaskDuration(Duration.ofMillis(500));
+    changeState(state -> state.withController("b0"));
+    scheduler.runFor(Duration.ofMillis(100));
+    metadata.dropNotifications(loop);
+    metadata.restoreValues(backup);
+    setControlTaskDuration(Duration.ofMillis(1));
+    store.promiseRebuild(0);
+    store.refresh(() -> completedCount++);
+    scheduler.runFor(Duration.ofMillis(100));
+    assertThat(completedCount).isOne();
+    runUntilIdle();
+
+    assertThat(store.getLatest().state().version()).isZero();
+    assertThat(store.findRefusal()).isEmpty();
+  }
+
+  @Test
+  void appliesLastDeltaThatArrivesDuringDecoding() {
+    setControlTaskDuration(Duration.ofMillis(200));
+    for (String controllerId : List.of("a0", "b0", "c0")) {
+      changeState(state -> state.withController(controllerId));
+      scheduler.runFor(Duration.ofMillis(30));
+    }
+    scheduler.runFor(Duration.ofMillis(400));
+
+    assertThat(store.getState()).isEqualTo(getState());
+  }
+
+  @Test
+  void preparesChangeAgainIfStateChangesDuringItsControlTask() {
+    List<Long> baseVersions = new ArrayList<>();
+    setControlTaskDuration(Duration.ofMillis(200));
+    store.updateOffLoop(
+        () -> {
+          baseVersions.add(store.getLatest().state().version());
+          return state -> state.withTombstoneGeneration(7);
+        },
+        () -> completedCount++);
+    scheduler.runFor(Duration.ofMillis(10));
+    setControlTaskDuration(Duration.ofMillis(1));
+    changeState(state -> state.withController("b0"));
+    runUntilIdle();
+
+    assertThat(baseVersions).containsExactly(0L, 1L);
+    assertThat(getState().controllerNodeId()).isEqualTo("b0");
+    assertThat(getState().tombstoneGeneration()).isEqualTo(7);
+    assertThat(completedCount).isOne();
+  }
+
+  @Test
+  void writesNothingIfClosedDuringControlTask() {
+    setControlTaskDuration(Duration.ofMillis(200));
+    store.update(state -> state.withController("a0"), () -> completedCount++);
+    scheduler.runFor(Duration.ofMillis(10));
+    store.close();
+    runUntilIdle();
+
+    assertThat(getState().version()).isZero();
+  }
+
+  @Test
+  void keepsMembershipInstancesThroughReadsAndNewTombstoneGeneration() {
+    var partitions = store.getState().partitions();
+    metadata.dropNotifications(loop);
+    changeState(state -> state.withTombstoneGeneration(1));
+    runUntilIdle();
+
+    assertThat(store.getState().tombstoneGeneration()).isOne();
+    assertThat(store.getState().partitions()).isSameAs(partitions);
+  }
+
+  private void setControlTaskDuration(Duration duration) {
+    loop.setControlTaskDuration(duration, duration);
   }
 
   /** Returns the erased values once the node refuses the empty store. */

@@ -37,13 +37,14 @@ class ClusterViewTest extends MetadataFixture {
   private final SimulatedNetwork network = new SimulatedNetwork(scheduler, NetworkProfile.RELIABLE);
   private final StoredClusterState backup = getStoredState();
   private final List<GetClusterDelta> requests = new ArrayList<>();
+  private final SimulatedProcess nodeProcess = createProcess();
   private ClusterView view;
   private boolean closesOnWholeStateRequest;
 
   @BeforeEach
   void startClient() {
     String address = getState().getNode(NODE_ID).address();
-    network.listen(address, createProcess(), StubSession::new);
+    network.listen(address, nodeProcess, StubSession::new);
     changeState(state -> state.withController("b0"));
     SimulatedProcess loop = createProcess();
     var settings =
@@ -146,9 +147,9 @@ class ClusterViewTest extends MetadataFixture {
         connection.close();
         return;
       }
-      var confirmedState = new ConfirmedState();
+      var confirmedState = new ConfirmedState(nodeProcess);
       confirmedState.advanceTo(getStoredState());
-      connection.send(requestId, confirmedState.describeChanges(request));
+      confirmedState.describeChanges(request, response -> connection.send(requestId, response));
     }
   }
 }

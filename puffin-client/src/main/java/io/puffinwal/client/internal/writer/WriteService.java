@@ -19,6 +19,7 @@ import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.AsyncSemaphore;
+import io.puffinwal.runtime.SchedulingGroup;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -55,6 +56,13 @@ public final class WriteService implements Watcher {
 
   private final Queue<OwnedLog> uncheckedLogs = new ArrayDeque<>();
 
+  /**
+   * All clients learn of a tombstone generation at once. They start to renew at their next ticks,
+   * whose phases differ, and each in time slices.
+   */
+  private final Set<LeaseRenewer> dueRenewers = new LinkedHashSet<>();
+
+  private boolean isRenewalScheduled;
   private long tombstoneGeneration;
   private long lastCheckTick;
   private int checksPerTick;
@@ -158,7 +166,7 @@ public final class WriteService implements Watcher {
     if (tombstoneGeneration != cluster.getState().tombstoneGeneration()) {
       tombstoneGeneration = cluster.getState().tombstoneGeneration();
       lastCheckTick = cluster.getTick();
-      context.leaseRenewers().values().forEach(LeaseRenewer::renewLeases);
+      dueRenewers.addAll(context.leaseRenewers().values());
     }
   }
 
@@ -176,6 +184,7 @@ public final class WriteService implements Watcher {
   /** Idle writers learn of a successor when they renew their leases, or else from this check. */
   @Override
   public void handleTick() {
+    scheduleRenewals();
     if (cluster.getTick() - lastCheckTick >= FENCING_CHECK_TICKS) {
       lastCheckTick = cluster.getTick();
       uncheckedLogs.addAll(logs);
@@ -184,6 +193,23 @@ public final class WriteService implements Watcher {
     for (int count = 0; count < checksPerTick && !uncheckedLogs.isEmpty(); count++) {
       uncheckedLogs.remove().checkFencing();
     }
+  }
+
+  private void scheduleRenewals() {
+    if (!isRenewalScheduled && !dueRenewers.isEmpty()) {
+      isRenewalScheduled = true;
+      cluster.getLoop().executeInGroup(SchedulingGroup.RECOVERY, this::startRenewals);
+    }
+  }
+
+  private void startRenewals() {
+    isRenewalScheduled = false;
+    do {
+      LeaseRenewer renewer = dueRenewers.iterator().next();
+      dueRenewers.remove(renewer);
+      renewer.renewLeases();
+    } while (!dueRenewers.isEmpty() && !cluster.getLoop().shouldYield());
+    scheduleRenewals();
   }
 
   private void removeLog(OwnedLog log) {
