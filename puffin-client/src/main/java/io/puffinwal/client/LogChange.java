@@ -7,7 +7,6 @@ package io.puffinwal.client;
  * @param epoch the last epoch that is known to have opened the log
  * @param tokenOffset the amount by which the log's epochs exceed its fencing tokens, which is 0
  *     unless the log was restored
- * @param historyNumber the {@link LogRecord#historyNumber} of that epoch
  * @param truncationPoint the log is truncated below it. It is at most {@code nextSequence}
  * @param nextSequence the sequence of the log's next record in this stream
  * @param timeMillis a Unix time by which the change had happened: the time of its observation, plus
@@ -18,7 +17,6 @@ public record LogChange(
     String logName,
     long epoch,
     long tokenOffset,
-    long historyNumber,
     long truncationPoint,
     long nextSequence,
     long timeMillis)
@@ -37,8 +35,9 @@ public record LogChange(
     TRUNCATED,
 
     /**
-     * The log was deleted after all its records. Every assignment repeats it, until the log is
-     * created again and the consumer has committed one of its new records.
+     * The log was deleted after all its records. It may repeat until the log's next {@link
+     * #CREATED}, and every assignment repeats it until the consumer has committed a record that
+     * follows it.
      */
     DELETED
   }

@@ -1,5 +1,7 @@
 package io.puffinwal.protocol.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
@@ -28,9 +30,31 @@ public record ConsumerRegistration(
     long revision,
     boolean isDropping,
     boolean isExpired,
-    long format2Id) {
+    long format2Id,
+    ConsumerFlags flags) {
+  /** The logs that {@code puffin-ownership} keeps for itself. */
+  private static final List<byte[]> INTERNAL_PREFIXES =
+      List.of("_groups/".getBytes(UTF_8), "_snapshots/".getBytes(UTF_8));
+
+  // The bits of one byte. Below feature level 6, only the first is ever set.
+  private static final int IS_EXPIRED = 1;
+  private static final int INCLUDES_INTERNAL_LOGS = 2;
+  private static final int IS_EXEMPT_FROM_CAP = 4;
+
   public ConsumerRegistration {
     ids = List.copyOf(ids);
+  }
+
+  /** Creates a registration without flags. */
+  public ConsumerRegistration(
+      List<Long> ids,
+      ConsumerName name,
+      String principal,
+      long revision,
+      boolean isDropping,
+      boolean isExpired,
+      long format2Id) {
+    this(ids, name, principal, revision, isDropping, isExpired, format2Id, ConsumerFlags.NONE);
   }
 
   /** Returns the mark of an expired consumer's name. */
@@ -43,20 +67,40 @@ public record ConsumerRegistration(
     return ids.get(0);
   }
 
-  /** Returns true if it holds the truncated records of {@code log}. */
+  /** Returns true if it reads {@code log}, and so holds its truncated records. */
   public boolean holdsLog(LogName log) {
-    return !isExpired && name.followsLog(log);
+    return !isExpired
+        && name.followsLog(log)
+        && (!name.logPrefix().isEmpty()
+            || flags.includesInternalLogs()
+            || INTERNAL_PREFIXES.stream().noneMatch(log::startsWith));
+  }
+
+  /** Returns this registration, or its next revision if {@code newFlags} add a flag. */
+  public ConsumerRegistration addFlags(ConsumerFlags newFlags) {
+    return flags.containsAll(newFlags)
+        ? this
+        : new ConsumerRegistration(
+            ids,
+            name,
+            principal,
+            revision + 1,
+            isDropping,
+            isExpired,
+            format2Id,
+            flags.mergeWith(newFlags));
   }
 
   /** Returns the next revision. */
   public ConsumerRegistration createRevision(String newPrincipal, boolean newIsDropping) {
     return new ConsumerRegistration(
-        ids, name, newPrincipal, revision + 1, newIsDropping, isExpired, format2Id);
+        ids, name, newPrincipal, revision + 1, newIsDropping, isExpired, format2Id, flags);
   }
 
   /** Records that the metadata logs hold the cursors of its shards. */
   public ConsumerRegistration clearFormat2Id() {
-    return new ConsumerRegistration(ids, name, principal, revision, isDropping, isExpired, 0);
+    return new ConsumerRegistration(
+        ids, name, principal, revision, isDropping, isExpired, 0, flags);
   }
 
   /** Combines two histories' registrations of one {@link #name}. */
@@ -69,18 +113,26 @@ public record ConsumerRegistration(
         later.revision,
         later.isDropping,
         isExpired && other.isExpired,
-        Math.max(format2Id, other.format2Id));
+        Math.max(format2Id, other.format2Id),
+        flags.mergeWith(other.flags));
   }
 
   static ConsumerRegistration decode(ByteBuf in) {
+    List<Long> ids = Wire.readList(in, Wire::readVarLong);
+    var name = new ConsumerName(Wire.readString(in), Wire.readString(in));
+    String principal = Wire.readString(in);
+    long revision = Wire.readVarLong(in);
+    boolean isDropping = in.readBoolean();
+    int bits = in.readUnsignedByte();
     return new ConsumerRegistration(
-        Wire.readList(in, Wire::readVarLong),
-        new ConsumerName(Wire.readString(in), Wire.readString(in)),
-        Wire.readString(in),
+        ids,
+        name,
+        principal,
+        revision,
+        isDropping,
+        (bits & IS_EXPIRED) != 0,
         Wire.readVarLong(in),
-        in.readBoolean(),
-        in.readBoolean(),
-        Wire.readVarLong(in));
+        new ConsumerFlags((bits & INCLUDES_INTERNAL_LOGS) != 0, (bits & IS_EXEMPT_FROM_CAP) != 0));
   }
 
   public void encode(ByteBuf out) {
@@ -89,7 +141,11 @@ public record ConsumerRegistration(
     Wire.writeString(out, name.logPrefix());
     Wire.writeString(out, principal);
     Wire.writeVarLong(out, revision);
-    out.writeBoolean(isDropping).writeBoolean(isExpired);
+    out.writeBoolean(isDropping);
+    out.writeByte(
+        (isExpired ? IS_EXPIRED : 0)
+            | (flags.includesInternalLogs() ? INCLUDES_INTERNAL_LOGS : 0)
+            | (flags.isExemptFromCap() ? IS_EXEMPT_FROM_CAP : 0));
     Wire.writeVarLong(out, format2Id);
   }
 }

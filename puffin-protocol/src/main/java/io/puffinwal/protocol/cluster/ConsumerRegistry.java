@@ -110,7 +110,14 @@ public record ConsumerRegistry(
       newDroppedIds.addAll(consumer.ids());
       newRegistrations.add(
           new ConsumerRegistration(
-              List.of(newId), consumer.name(), consumer.principal(), 0, false, false, 0));
+              List.of(newId),
+              consumer.name(),
+              consumer.principal(),
+              0,
+              false,
+              false,
+              0,
+              consumer.flags()));
     }
     return new ConsumerRegistry(newRegistrations, newDroppedIds, isMigrated);
   }

@@ -51,7 +51,8 @@ public record MetadataEntry(
     EpochHistory history,
     List<HistoryBoundary> boundaries,
     long tokenOffset,
-    boolean hasBatches)
+    boolean hasBatches,
+    Creation creation)
     implements MetadataEntryBuilder.With {
 
   /** Stands for the entry of a log that was never created. */
@@ -69,7 +70,8 @@ public record MetadataEntry(
           EpochHistory.EMPTY,
           List.of(),
           0,
-          false);
+          false,
+          Creation.FIRST);
 
   /** Returns the segment that receives appends, or null if the log is deleted. */
   public @Nullable Segment findOpenSegment() {
@@ -183,7 +185,8 @@ public record MetadataEntry(
         history.addEpoch(epoch, epochStartSequence, endSequence, opening),
         boundaries,
         tokenOffset,
-        hasBatches);
+        hasBatches,
+        creation);
   }
 
   /**

@@ -15,16 +15,16 @@ import java.util.List;
 /**
  * Format 5 of a {@link MetadataEntry}. Every field without a type is a varint. A delta is relative
  * to the previous element's epoch, end or expiry, and to 0 for the first element. Format 4, which
- * is written for an entry without boundaries, a tokenOffset or batches, ends before them. Format 3,
- * which is written unless an opening is known, also has no opening ({@link OpeningCodec}) or
- * maxTimestamp. Format 2 also has no archives. Format 1 also has no heldCount, ownerId or
- * expiryDelta. The heldCount is truncationPoint - retainedSequence.
+ * is written for an entry without boundaries, a tokenOffset, batches or a creation, ends before
+ * them. Format 3, which is written unless an opening is known, also has no opening ({@link
+ * OpeningCodec}) or maxTimestamp. Format 2 also has no archives. Format 1 also has no heldCount,
+ * ownerId or expiryDelta. The heldCount is truncationPoint - retainedSequence.
  *
  * <pre>
  * entry   = formatVersion:u8  isDeleted  epoch  epochStartSequence  committedTruncationPoint
  *           truncationDelta  heldCount  segmentCount  segment*  opening  maxTimestamp
  *           archiveCount  archive*  oldestResolvableEpoch  rangeCount  range*
- *           boundaryCount  boundary*  tokenOffset  hasBatches
+ *           boundaryCount  boundary*  tokenOffset  hasBatches  creationEpoch  creationSequence
  * archive = epoch  ordinal  firstEpochDelta  (lastEpoch - firstEpoch)  startDelta  recordCount
  *           segmentCount  rangeCount  expirySeconds
  * content = formatVersion:u8  segmentCount  segment*  rangeCount  range*
@@ -43,7 +43,10 @@ public final class MetadataEntryCodec {
   /** Returns the payload of the metadata log record that holds {@code entry}. */
   public static byte[] encode(MetadataEntry entry) {
     boolean needsFormat5 =
-        entry.hasBatches() || !entry.boundaries().isEmpty() || entry.tokenOffset() > 0;
+        entry.hasBatches()
+            || !entry.boundaries().isEmpty()
+            || entry.tokenOffset() > 0
+            || !entry.creation().equals(Creation.FIRST);
     int formatVersion = needsFormat5 ? 5 : entry.opening().isKnown() ? 4 : 3;
     boolean hasOpenings = formatVersion >= 4;
     return Wire.encode(
@@ -69,6 +72,7 @@ public final class MetadataEntryCodec {
             Wire.writeList(out, entry.boundaries(), MetadataEntryCodec::writeBoundary);
             writeFields(out, entry.tokenOffset());
             writeFields(out, entry.hasBatches() ? 1 : 0);
+            writeFields(out, entry.creation().epoch(), entry.creation().sequence());
           }
         });
   }
@@ -285,7 +289,8 @@ public final class MetadataEntryCodec {
             readHistory(in, formatVersion),
             formatVersion < 5 ? List.of() : Wire.readList(in, MetadataEntryCodec::readBoundary),
             formatVersion < 5 ? 0 : readDelta(in, 0),
-            formatVersion >= 5 && Wire.readVarLong(in) != 0);
+            formatVersion >= 5 && Wire.readVarLong(in) != 0,
+            formatVersion < 5 ? Creation.FIRST : new Creation(readDelta(in, 0), readDelta(in, 0)));
     checkInvariants(entry);
     return entry;
   }

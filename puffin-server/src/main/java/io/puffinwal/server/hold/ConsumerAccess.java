@@ -54,6 +54,16 @@ final class ConsumerAccess {
                 .formatted(name.name(), name.logPrefix(), principal));
   }
 
+  /** The cap protects the appends of all principals, so a consumer cannot exempt itself. */
+  static @Nullable Failure checkExemption(Session session, ConsumerName name) {
+    return hasRight(session.getRights(), MessageType.Right.ADMIN, name)
+        ? null
+        : new Failure(
+            Failure.Code.PERMISSION_DENIED,
+            "Permission denied: the certificate lacks the right ADMIN, which exempts a consumer from consumers.maxHeldShare: consumer=%s logPrefix=%s. Grant it in the nodes' access rules for this first open."
+                .formatted(name.name(), name.logPrefix()));
+  }
+
   static @Nullable Failure checkDrop(Session session, ConsumerRegistration consumer) {
     return hasRight(session.getRights(), MessageType.Right.ADMIN, consumer.name())
         ? null

@@ -129,7 +129,9 @@ final class HoldCap {
         Math.max(
             (double) held.sizeBytes() / context.store().getStatistics().capacityBytes(),
             (double) held.segmentCount() / context.table().getLimit().getMaxReplicaCount());
-    return maxShare.getAsDouble() > 0 && share > maxShare.getAsDouble();
+    return maxShare.getAsDouble() > 0
+        && share > maxShare.getAsDouble()
+        && !consumer.flags().isExemptFromCap();
   }
 
   /** The write may wait for the metadata store, while the consumer catches up or the cap rises. */

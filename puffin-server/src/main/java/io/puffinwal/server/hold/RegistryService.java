@@ -3,8 +3,10 @@ package io.puffinwal.server.hold;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ConsumerFlags;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.AssignConsumer;
 import io.puffinwal.protocol.message.ChangeConsumer;
 import io.puffinwal.protocol.message.ClusterStateResponse;
@@ -212,6 +214,14 @@ public final class RegistryService {
           || (existing != null && !existing.name().equals(name))) {
         return state;
       }
+      if (!request.getFlags().equals(ConsumerFlags.NONE)
+          && state.featureLevel() < Release.RELEASE_040_FEATURE_LEVEL) {
+        refusal =
+            new Failure(
+                Failure.Code.INVALID_REQUEST,
+                "A consumer's flags need feature level 6: featureLevel=" + state.featureLevel());
+        return state;
+      }
       ConsumerRegistry changed =
           request.operation() == ChangeConsumer.Operation.OPEN
               ? openConsumer(registry, existing)
@@ -232,6 +242,10 @@ public final class RegistryService {
         if (refusal == null && !owner.equals(existing.principal())) {
           refusal = ConsumerAccess.checkFirstOwner(accessPolicy.get(), owner, name);
         }
+        if (refusal == null && request.isExemptFromCap() && !existing.flags().isExemptFromCap()) {
+          refusal = ConsumerAccess.checkExemption(session, name);
+        }
+        opened = opened.addFlags(request.getFlags());
         return opened.equals(existing) ? registry : registry.putConsumer(opened);
       }
       if (request.consumerId() == 0
@@ -242,9 +256,19 @@ public final class RegistryService {
       }
       var created =
           new ConsumerRegistration(
-              List.of(request.consumerId()), name, principal, 0, false, false, 0);
+              List.of(request.consumerId()),
+              name,
+              principal,
+              0,
+              false,
+              false,
+              0,
+              request.getFlags());
       ConsumerRegistry changed = registry.putConsumer(created);
       refusal = ConsumerAccess.checkUse(session, created);
+      if (refusal == null && request.isExemptFromCap()) {
+        refusal = ConsumerAccess.checkExemption(session, name);
+      }
       if (refusal == null && Wire.encode(changed::encode).length > MAX_REGISTRY_BYTES) {
         refusal =
             new Failure(

@@ -2,12 +2,15 @@ package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.ListMetadataLogs;
+import io.puffinwal.protocol.message.ListSegmentStates;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.metadata.ClusterStateStore;
@@ -21,11 +24,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +68,8 @@ public final class ListingService {
         });
     dispatcher.register(
         MessageType.LIST_METADATA_LOGS, ListMetadataLogs.class, this::handleListMetadataLogs);
+    dispatcher.register(
+        MessageType.LIST_SEGMENT_STATES, ListSegmentStates.class, this::handleListSegmentStates);
   }
 
   /**
@@ -107,14 +114,46 @@ public final class ListingService {
     if (request.requiresAllLogs() && !session.checkReadRight(requestId, request.prefix())) {
       return;
     }
-    new Listing(
+    QuorumLogId afterId = findAfterId(request);
+    var listing =
+        new Listing(
             session,
             requestId,
             partition,
-            partition::isVoter,
+            request.hasOnlyPositions() ? partition::isServing : partition::isVoter,
             request.prefix(),
-            id -> isListed(id, session))
-        .respondAfter(findAfterId(request));
+            id -> isListed(id, session));
+    if (request.hasOnlyPositions()) {
+      scheduleRead(() -> listing.respondWithPositions(afterId));
+    } else {
+      listing.respondAfter(afterId);
+    }
+  }
+
+  private void handleListSegmentStates(Session session, long requestId, ListSegmentStates request) {
+    Partition partition = table.getPartition(request.partition());
+    if (!session.checkReadRight(requestId, request.prefix())) {
+      return;
+    }
+    byte[] prefix = request.prefix().getBytes(StandardCharsets.UTF_8);
+    for (QuorumLogId id : request.segmentIds()) {
+      if (request.segmentIds().size() > ListSegmentStates.MAX_SEGMENT_COUNT
+          || id.isMetadataLog()
+          || id.name().isRegister()
+          || id.partition() != request.partition()
+          || !id.name().startsWith(prefix)) {
+        throw new InvalidRequestException(
+            "Segments must be at most %d, under prefix=%s and in partition=%d: segmentCount=%d id=%s"
+                .formatted(
+                    ListSegmentStates.MAX_SEGMENT_COUNT,
+                    request.prefix(),
+                    request.partition(),
+                    request.segmentIds().size(),
+                    id));
+      }
+    }
+    var listing = new Listing(session, requestId, partition, partition::isServing, "", _ -> true);
+    scheduleRead(() -> listing.respondWithSegments(request.segmentIds()));
   }
 
   /**
@@ -187,6 +226,56 @@ public final class ListingService {
       }
     }
 
+    /** R26. An evicted state is a committed deletion, so no page of deleted logs is read. */
+    void respondWithPositions(@Nullable QuorumLogId afterId) {
+      Iterator<Replica> replicas =
+          streamReplicas(afterId, null).filter(replica -> mayExist(replica.getState())).iterator();
+      List<ReplicaSummary> positions =
+          Partition.takePage(replicas, MAX_PAGE_REPLICA_COUNT).stream()
+              .map(
+                  replica ->
+                      new ReplicaSummary(
+                          replica.getId(),
+                          ReplicaState.EMPTY.withPosition(replica.getState().position())))
+              .toList();
+      sendPageIfAdmitted(positions, replicas.hasNext());
+    }
+
+    void respondWithSegments(List<QuorumLogId> segmentIds) {
+      sendPageIfAdmitted(
+          segmentIds.stream()
+              .map(table::findReplica)
+              .filter(Objects::nonNull)
+              .map(Replica::createSummary)
+              .toList(),
+          false);
+    }
+
+    private static boolean mayExist(ReplicaState metadataLog) {
+      return metadataLog.entry().length > 0
+          && (metadataLog.position().isAfter(metadataLog.commit())
+              || !MetadataEntryCodec.isDeletionRecord(metadataLog.entry()));
+    }
+
+    private void sendPageIfAdmitted(List<ReplicaSummary> summaries, boolean hasMore) {
+      if (isAdmitted.getAsBoolean()) {
+        sendPage(Result.OK, summaries, hasMore);
+      } else {
+        sendPage(Result.NOT_VOTER, List.of(), false);
+      }
+    }
+
+    private Stream<Replica> streamReplicas(
+        @Nullable QuorumLogId afterId, @Nullable QuorumLogId lastId) {
+      // The view's own stream would first count all its replicas, for every page.
+      Iterator<Replica> laterReplicas = partition.getReplicasAfter(afterId).iterator();
+      return StreamSupport.stream(
+              Spliterators.spliteratorUnknownSize(laterReplicas, Spliterator.ORDERED), false)
+          .takeWhile(replica -> lastId == null || replica.getId().compareTo(lastId) <= 0)
+          .takeWhile(replica -> replica.getId().name().startsWith(prefix))
+          .filter(replica -> filter.test(replica.getId()));
+    }
+
     private DeletedLogTable.@Nullable Page findNextPage(@Nullable QuorumLogId afterId) {
       return afterId != null && afterId.ordinal() < 0
           ? table.getDeletedLogs().findPage(createId(afterId.name()))
@@ -198,15 +287,7 @@ public final class ListingService {
     private void respondWithRange(
         @Nullable QuorumLogId afterId, DeletedLogTable.@Nullable Page page) {
       QuorumLogId lastId = page == null ? null : createId(page.getLastName());
-      // The view's own stream would first count all its replicas, for every page.
-      Iterator<Replica> laterReplicas = partition.getReplicasAfter(afterId).iterator();
-      Iterator<Replica> replicas =
-          StreamSupport.stream(
-                  Spliterators.spliteratorUnknownSize(laterReplicas, Spliterator.ORDERED), false)
-              .takeWhile(replica -> lastId == null || replica.getId().compareTo(lastId) <= 0)
-              .takeWhile(replica -> replica.getId().name().startsWith(prefix))
-              .filter(replica -> filter.test(replica.getId()))
-              .iterator();
+      Iterator<Replica> replicas = streamReplicas(afterId, lastId).iterator();
       List<Replica> residents = Partition.takePage(replicas, MAX_PAGE_REPLICA_COUNT);
       NavigableMap<QuorumLogId, ReplicaSummary> summaries = new TreeMap<>();
       table

@@ -25,13 +25,25 @@ final class ConsumerOracle {
   private final Map<String, Long> acknowledgedEndByLog = new TreeMap<>();
   private final Map<String, Long> processedEndByLog = new TreeMap<>();
   private final Set<SlotAssigned> assignments = new HashSet<>();
+  private final ChangeOracle changes;
   private long repeatedRecordCount;
+
+  ConsumerOracle(ChangeOracle changes) {
+    this.changes = changes;
+  }
 
   /** The events of one instance. */
   final class Stream {
     private final Map<Integer, SlotAssigned> assignmentBySlot = new TreeMap<>();
     private final Map<Integer, Long> lastTokenBySlot = new HashMap<>();
     private final Map<Integer, Map<String, Long>> nextSequencesBySlot = new HashMap<>();
+
+    private final Map<Integer, ChangeOracle.SlotStream> changesBySlot = new HashMap<>();
+    private final boolean hasChanges;
+
+    Stream(boolean hasChanges) {
+      this.hasChanges = hasChanges;
+    }
 
     SlotAssigned findAssignment(int slot) {
       return assignmentBySlot.get(slot);
@@ -53,10 +65,14 @@ final class ConsumerOracle {
           lastTokenBySlot.put(slot, assignment.token());
           assignmentBySlot.put(slot, assignment);
           nextSequencesBySlot.put(slot, new HashMap<>());
+          changesBySlot.put(slot, hasChanges ? changes.new SlotStream() : null);
         }
         case SlotRevoked revocation ->
             assertThat(revocation.token()).isEqualTo(assignmentBySlot.remove(slot).token());
         case LogPage page -> {
+          if (hasChanges) {
+            changesBySlot.get(slot).checkPage(page);
+          }
           Long expectedStart =
               nextSequencesBySlot.get(slot).put(page.logName(), page.getEndSequence());
           if (expectedStart != null) {
@@ -65,7 +81,9 @@ final class ConsumerOracle {
                 .isGreaterThanOrEqualTo(expectedStart);
           }
         }
-        case LogChange _, SlotProgress _ -> throw new AssertionError("Not requested: " + event);
+        case LogChange change -> changesBySlot.get(slot).checkChange(change);
+        case SlotProgress progress ->
+            changesBySlot.get(slot).checkProgress(progress, ConsumerOracle.this);
       }
     }
   }
@@ -74,8 +92,8 @@ final class ConsumerOracle {
     return ByteBuffer.allocate(100).putInt(logName.hashCode()).putLong(sequence).array();
   }
 
-  Stream createStream() {
-    return new Stream();
+  Stream createStream(boolean hasChanges) {
+    return new Stream(hasChanges);
   }
 
   void recordAppend(String logName, long sequence) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.ownership.ConsumerGroupBuilder;
@@ -22,15 +23,19 @@ final class ConsumerSimulation {
       IntStream.range(0, EventConsumer.SLOT_COUNT).boxed().toList();
 
   final GroupSimulation base;
-  final ConsumerOracle oracle = new ConsumerOracle();
+  final ChangeOracle changes;
+  final ConsumerOracle oracle;
   final ConsumerWorkload workload;
+  ConsumerOptions options = ConsumerOptions.DEFAULT;
   Consumer<ConsumerGroupBuilder> configuration = _ -> {};
   private final List<SimulatedInstance> instances = new ArrayList<>();
 
   ConsumerSimulation(long seed, int nodesPerZone, int partitionCount, int logCount) {
     base = new GroupSimulation(seed, nodesPerZone, partitionCount);
     base.waitForValue(base.client.openConsumer(CONSUMER_NAME, LOG_PREFIX)).close();
-    workload = new ConsumerWorkload(base, oracle, logCount);
+    changes = new ChangeOracle(() -> base.scheduler.getWallClockNanos() / 1_000_000);
+    oracle = new ConsumerOracle(changes);
+    workload = new ConsumerWorkload(base, oracle, changes, logCount);
     workload.start();
   }
 
@@ -94,6 +99,8 @@ final class ConsumerSimulation {
     base.waitUntil(workload::isIdle);
     waitUntilStable();
     waitUntilProcessed();
+    long endMillis = changes.getTrueTimeMillis();
+    base.measureUntil(() -> !options.reportsChanges() || changes.getWatermarkMillis() > endMillis);
     for (ConsumerCursor cursor :
         base.waitForValue(base.client.listConsumerCursors(CONSUMER_NAME))) {
       assertThat(cursor.getLagRecordCount()).as("lag of %s", cursor).isZero();

@@ -15,13 +15,16 @@ final class ConsumerWorkload {
   private static final Duration STEP_INTERVAL = Duration.ofMillis(20);
 
   private final ConsumerOracle oracle;
+  private final ChangeOracle changes;
   private final SimulatedProcess process;
   private final PuffinClient client;
   private final RandomSource random;
   private final List<WrittenLog> logs;
   private boolean isStopped;
 
-  ConsumerWorkload(GroupSimulation base, ConsumerOracle oracle, int logCount) {
+  ConsumerWorkload(
+      GroupSimulation base, ConsumerOracle oracle, ChangeOracle changes, int logCount) {
+    this.changes = changes;
     this.oracle = oracle;
     random = base.scheduler.getRandom();
     process = base.cluster.createProcess(base.createHost(1));
@@ -52,6 +55,8 @@ final class ConsumerWorkload {
     final String name;
     CompletableFuture<?> operation = CompletableFuture.completedFuture(null);
     LogWriter writer;
+    long epoch;
+    long truncationPoint;
 
     WrittenLog(String name) {
       this.name = name;
@@ -62,15 +67,38 @@ final class ConsumerWorkload {
         return;
       }
       if (writer == null || operation.isCompletedExceptionally() || random.drawChance(0.02)) {
-        operation = client.openWriter(name).thenAccept(opened -> writer = opened);
+        operation = client.openWriter(name).thenAccept(this::handleOpen);
       } else if (random.drawChance(0.02)) {
-        operation = writer.deleteLog();
+        operation = discardRecords(true);
         writer = null;
       } else if (random.drawChance(0.2)) {
-        operation = writer.truncateLog(writer.getCommittedEndSequence());
+        operation = discardRecords(false);
       } else {
         appendRecord();
       }
+    }
+
+    private void handleOpen(LogWriter opened) {
+      writer = opened;
+      epoch = opened.getEpoch();
+      truncationPoint = opened.getStartSequence();
+      changes.recordState(name, epoch, truncationPoint, opened.getCommittedEndSequence(), false);
+    }
+
+    private CompletableFuture<?> discardRecords(boolean isDeletion) {
+      long endSequence = writer.getCommittedEndSequence();
+      changes.recordRequest(name, epoch, endSequence, isDeletion);
+      return (isDeletion ? writer.deleteLog() : writer.truncateLog(endSequence))
+          .thenRun(
+              () -> {
+                truncationPoint = endSequence;
+                changes.recordState(name, epoch, endSequence, endSequence, isDeletion);
+              });
+    }
+
+    private void handleAppend(long sequence) {
+      oracle.recordAppend(name, sequence);
+      changes.recordState(name, epoch, truncationPoint, sequence + 1, false);
     }
 
     private void appendRecord() {
@@ -78,7 +106,7 @@ final class ConsumerWorkload {
         operation =
             writer
                 .appendRecord(ConsumerOracle.createPayload(name, writer.getCommittedEndSequence()))
-                .thenAccept(sequence -> oracle.recordAppend(name, sequence));
+                .thenAccept(this::handleAppend);
       } catch (AppendNotAcceptedException e) {
         operation = CompletableFuture.failedFuture(e);
       }

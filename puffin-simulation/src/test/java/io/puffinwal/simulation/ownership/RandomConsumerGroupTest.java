@@ -2,6 +2,7 @@ package io.puffinwal.simulation.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.SlotAssigned;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.Host;
@@ -40,6 +41,7 @@ class RandomConsumerGroupTest {
     ZONE_LOSS,
     NODE_RESTART,
     CLUSTER_PAUSE,
+    CLOCK_JUMP,
     UNRELIABLE_NETWORK
   }
 
@@ -70,6 +72,10 @@ class RandomConsumerGroupTest {
         new ConsumerSimulation(
             seed, random.pickInt(1, 1, 2), random.pickInt(1, 4, 6), random.pickInt(1, 8, 40));
     base = simulation.base;
+    if (random.drawChance(0.7)) {
+      simulation.options =
+          ConsumerOptions.DEFAULT.withLogChanges(Duration.ofMillis(random.pickInt(300, 1000)));
+    }
     simulation.configuration =
         builder ->
             builder
@@ -149,6 +155,8 @@ class RandomConsumerGroupTest {
           scheduleUndo(
               network.addPartition(
                   (source, destination) -> source.isStorageNode() != destination.isStorageNode()));
+      case CLOCK_JUMP ->
+          instance.process.shiftWallClock(Duration.ofSeconds(random.pickInt(-60, 60)));
       case UNRELIABLE_NETWORK -> {
         network.setProfile(
             new NetworkProfile(1_000_000, 2_000_000, 1 << 20, 0.01, 0, 0, 0, 0.002, 2_000_000_000));

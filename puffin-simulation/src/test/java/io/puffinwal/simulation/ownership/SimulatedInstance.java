@@ -39,11 +39,12 @@ final class SimulatedInstance {
     this.name = name;
     process = simulation.base.cluster.createProcess(host);
     client = simulation.base.createClient(process);
-    stream = simulation.oracle.createStream();
+    stream = simulation.oracle.createStream(simulation.options.reportsChanges());
     ConsumerGroupBuilder builder =
         ConsumerGroup.createBuilder(
                 client, ConsumerSimulation.CONSUMER_NAME, ConsumerSimulation.LOG_PREFIX)
             .setZone(GroupSimulation.getZoneName(host.zoneIndex()))
+            .setOptions(simulation.options)
             .setMemberName(name);
     simulation.configuration.accept(builder);
     join = builder.joinGroupOnLoop(new ProcessLoop(process));

@@ -100,7 +100,8 @@ public final class ClockMonitor implements Watcher {
     waitForTime(target, onTime);
   }
 
-  private void waitForTime(ClockQuery.Target target, LongConsumer onTime) {
+  /** The same, without earlier responses. */
+  public void waitForTime(ClockQuery.Target target, LongConsumer onTime) {
     long timeMillis = clock.findConfirmedMillis();
     if (timeMillis != ClusterClock.UNCONFIRMED) {
       onTime.accept(timeMillis);

@@ -4,8 +4,13 @@ import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
+import org.jspecify.annotations.Nullable;
 
-/** What the components of one running consumer share. */
+/**
+ * What the components of one running consumer share.
+ *
+ * @param clock null unless the consumer reports changes
+ */
 record ConsumerContext(
     ClusterView cluster,
     ReadService reads,
@@ -13,4 +18,5 @@ record ConsumerContext(
     CallDispatcher dispatcher,
     ConsumerRegistration consumer,
     RegistrationCheck registration,
-    EventBuffer buffer) {}
+    EventBuffer buffer,
+    @Nullable ConsumerClock clock) {}

@@ -3,11 +3,13 @@ package io.puffinwal.client.internal.consumer;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.ConsumerEvent;
 import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClientFuture;
@@ -69,7 +71,12 @@ final class ConsumerHandle
   private @Nullable Poll poll;
   private @Nullable PuffinException stopCause;
 
-  ConsumerHandle(CursorReader reader, CallDispatcher dispatcher, ConsumerRegistration consumer) {
+  ConsumerHandle(
+      CursorReader reader,
+      CallDispatcher dispatcher,
+      ClusterClock clusterClock,
+      ConsumerRegistration consumer,
+      ConsumerOptions options) {
     this.dispatcher = dispatcher;
     cluster = reader.cluster();
     reads = reader.reads();
@@ -81,10 +88,17 @@ final class ConsumerHandle
     long bufferBytes =
         Math.min(settings.totalReadAheadBytes(), READ_AHEAD_MULTIPLIER * settings.readAheadBytes());
     buffer = new EventBuffer(bufferBytes, () -> dispatcher.tryExecute(this::deliverEvents));
-    follower =
-        new PrefixFollower(
-            new ConsumerContext(cluster, reads, reader, dispatcher, consumer, registration, buffer),
-            readScope);
+    ConsumerClock clock =
+        options.reportsChanges()
+            ? new ConsumerClock(cluster, clusterClock, readScope, info.name())
+            : null;
+    var context =
+        new ConsumerContext(
+            cluster, reads, reader, dispatcher, consumer, registration, buffer, clock);
+    follower = new PrefixFollower(context, readScope);
+    if (clock != null) {
+      new ProgressTracker(context, clock, follower, readScope, options.changeInterval()).start();
+    }
   }
 
   /** Makes this a {@link LogConsumer}, whose only events are pages. */

@@ -6,6 +6,7 @@ import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogNotFoundException;
+import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
@@ -31,9 +32,12 @@ public final class ConsumerService {
   private final ClusterView cluster;
   private final CallDispatcher dispatcher;
   private final ReadService reads;
+  private final ClusterClock clock;
   private final CursorReader reader;
 
-  public ConsumerService(ClusterView cluster, CallDispatcher dispatcher, ReadService reads) {
+  public ConsumerService(
+      ClusterView cluster, CallDispatcher dispatcher, ReadService reads, ClusterClock clock) {
+    this.clock = clock;
     this.cluster = cluster;
     this.dispatcher = dispatcher;
     this.reads = reads;
@@ -54,19 +58,24 @@ public final class ConsumerService {
       ConsumerOptions options,
       CompletableFuture<? super ConsumerHandle> future,
       Consumer<ConsumerHandle> onCreated) {
-    if (!options.equals(ConsumerOptions.DEFAULT)) {
-      future.completeExceptionally(new UnsupportedOperationException("Not built: " + options));
-      return;
-    }
     Scope scope = startOperation("openConsumer", name.logPrefix() + "*", future);
     new RegistryChange(cluster, scope, name.name())
         .openConsumer(
             name,
+            options,
             consumer -> {
-              scope.end();
-              var handle = new ConsumerHandle(reader, dispatcher, consumer);
-              onCreated.accept(handle);
-              handle.start(future);
+              Runnable startHandle =
+                  () -> {
+                    scope.end();
+                    var handle = new ConsumerHandle(reader, dispatcher, clock, consumer, options);
+                    onCreated.accept(handle);
+                    handle.start(future);
+                  };
+              if (options.reportsChanges()) {
+                new ConsumerClock(cluster, clock, scope, name.name()).runWhenConfirmed(startHandle);
+              } else {
+                startHandle.run();
+              }
             });
   }
 
@@ -230,14 +239,16 @@ public final class ConsumerService {
         /* requiresAllLogs= */ true,
         (log, state) -> {
           cluster.getOperations().restartTimeout(scope);
-          if (CursorReader.isAbsent(state)) {
+          List<ConsumerRegistration> holders =
+              consumers.stream().filter(consumer -> consumer.holdsLog(log)).toList();
+          if (holders.isEmpty() || CursorReader.isAbsent(state)) {
             return;
           }
           countdown.addStep();
           reader.describeCursors(
               scope,
               log,
-              consumers,
+              holders,
               state.cursors(),
               cursors -> {
                 cluster.getOperations().restartTimeout(scope);

@@ -1,17 +1,22 @@
 package io.puffinwal.client.internal.consumer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.consumer.ChangeReporter.KnownEntry;
+import io.puffinwal.client.internal.consumer.ChangeReporter.Observation;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.protocol.ConsumerSlots;
 import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.LogPosition;
+import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.runtime.Backoff;
@@ -37,6 +42,10 @@ final class FollowedLog {
 
   private final CursorWriter.LogCursor cursor;
   private final Backoff backoff = new Backoff(Duration.ofMillis(1), Duration.ofSeconds(1));
+
+  /** Null unless the consumer reports changes. */
+  private final @Nullable ChangeReporter changes;
+
   private @Nullable LogTail tail;
   private LogPosition startPosition = LogPosition.START;
   private boolean hasFailed;
@@ -55,6 +64,31 @@ final class FollowedLog {
     this.name = name;
     logName = name.toString();
     cursor = new CursorWriter.LogCursor(name);
+    ConsumerClock clock = context.clock();
+    changes = clock == null ? null : new ChangeReporter(context.buffer(), clock, logName);
+  }
+
+  LogName getName() {
+    return name;
+  }
+
+  /** Valid only if the consumer reports changes. */
+  ChangeReporter getChanges() {
+    return requireNonNull(changes);
+  }
+
+  /**
+   * Returns the sequence of the next record that the log adds to the stream, or 0 before its start.
+   */
+  long getNextSequence() {
+    return tail == null ? 0 : tail.getNextSequence();
+  }
+
+  /** See {@link ChangeReporter#tryReport}. */
+  boolean tryReport(Observation observation) {
+    return tail == null
+        ? getChanges().tryReport(observation, 0)
+        : tail.runBetweenPages(sequence -> getChanges().tryReport(observation, sequence));
   }
 
   String getLogName() {
@@ -107,26 +141,55 @@ final class FollowedLog {
     if (entry == null) {
       return;
     }
-    if (entry.isDeleted()) {
-      if (failIfDeliveryIsLost(entry)) {
-        return;
-      }
-      if (hasChanged) {
-        readMetadataLog();
-      } else if (tail == null || metadataLog.commit().equals(metadataLog.position())) {
-        onDeleted.accept(this);
-      } else {
-        isIdle = true;
-      }
+    boolean isProven = metadataLog.commit().equals(metadataLog.position());
+    if (changes == null || isProven) {
+      resumeAtEntry(entry, metadataLog.commit(), isProven, metadataLog.cursors());
+    } else {
+      // A reported change must be final.
+      context
+          .reads()
+          .queryLog(
+              scope,
+              name,
+              LogQuery.Goal.ENTRY,
+              view ->
+                  resumeAtEntry(
+                      view.entry(), view.metadataLogCommit(), true, metadataLog.cursors()));
+    }
+  }
+
+  private void handleDeletion(MetadataEntry entry, boolean isProven) {
+    if (failIfDeliveryIsLost(entry)) {
       return;
     }
-    if (metadataLog.cursors().getPosition(List.of(context.consumer().getId())).sequence() > 0) {
+    if (hasChanged) {
+      readMetadataLog();
+    } else if (tail == null || isProven) {
+      if (changes != null) {
+        changes.reportDeletion(entry);
+      }
+      onDeleted.accept(this);
+    } else {
+      isIdle = true;
+    }
+  }
+
+  /** {@code commit} is a committed position of the metadata log, and that of a proven entry. */
+  private void resumeAtEntry(
+      MetadataEntry entry, Position commit, boolean isProven, Cursors cursors) {
+    if (entry.isDeleted()) {
+      handleDeletion(entry, isProven);
+      return;
+    }
+    if (changes != null) {
+      changes.setKnownEntry(new KnownEntry(entry, commit));
+    }
+    if (cursors.getPosition(List.of(context.consumer().getId())).sequence() > 0) {
       cursor.markStored();
     }
-    Cursors cursors = metadataLog.cursors();
     // An import's first sequence is not final until an entry has committed.
     boolean isStartUnproven =
-        metadataLog.commit().end() == 0
+        commit.end() == 0
             && streamPositions(cursors).allMatch(at -> at.sequence() < entry.retainedSequence());
     // Only an entry that is read after a cursor proves that the cursor's records are lost.
     if (isStartUnproven || !streamPositions(cursors).allMatch(entry::containsPosition)) {
@@ -197,6 +260,9 @@ final class FollowedLog {
     if (scope.isEnded()) {
       return;
     }
+    if (changes != null && !entry.isDeleted()) {
+      changes.reportCreation(entry, startPosition.sequence());
+    }
     long sequence = startPosition.sequence();
     var newTail =
         new LogTail(
@@ -206,6 +272,7 @@ final class FollowedLog {
             startPosition,
             getDeliveredPosition(),
             context.buffer(),
+            /* endsAtCreation= */ changes != null,
             cause -> context.dispatcher().tryExecute(() -> handleTailEnd(cause)));
     tail = newTail;
     // One task per tail lets the earlier ones start, so that the client adds reader threads.

@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.consumer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.internal.reader.RecordPositions;
@@ -11,6 +12,7 @@ import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ final class LogTail implements RetainedSubscriber {
   private final LogPosition startPosition;
   private final int slot;
   private final EventBuffer buffer;
+  private final boolean endsAtCreation;
   private final Consumer<Throwable> onEnd;
 
   // Guarded by this.
@@ -32,7 +35,10 @@ final class LogTail implements RetainedSubscriber {
   private volatile MetadataEntry entry;
   private volatile LogPosition deliveredPosition;
 
-  /** {@code entry} contains both positions. {@code deliveredPosition} is the previous tail's. */
+  /**
+   * {@code entry} contains both positions. {@code deliveredPosition} is the previous tail's. With
+   * {@code endsAtCreation}, the tail ends before the records of a log that was created again.
+   */
   LogTail(
       String logName,
       int slot,
@@ -40,6 +46,7 @@ final class LogTail implements RetainedSubscriber {
       LogPosition startPosition,
       LogPosition deliveredPosition,
       EventBuffer buffer,
+      boolean endsAtCreation,
       Consumer<Throwable> onEnd) {
     this.logName = logName;
     this.slot = slot;
@@ -47,6 +54,7 @@ final class LogTail implements RetainedSubscriber {
     this.startPosition = startPosition;
     this.deliveredPosition = deliveredPosition;
     this.buffer = buffer;
+    this.endsAtCreation = endsAtCreation;
     this.onEnd = onEnd;
   }
 
@@ -57,9 +65,16 @@ final class LogTail implements RetainedSubscriber {
 
   /** Returns the position at {@code sequence}, or null if this tail has not reached it. */
   @Nullable LogPosition findPosition(long sequence) {
-    return sequence <= Math.max(startPosition.sequence(), deliveredPosition.sequence())
-        ? entry.findPosition(sequence)
-        : null;
+    return sequence <= getNextSequence() ? entry.findPosition(sequence) : null;
+  }
+
+  long getNextSequence() {
+    return Math.max(startPosition.sequence(), deliveredPosition.sequence());
+  }
+
+  /** Passes the next sequence to {@code action}, and adds no page until it returns. */
+  synchronized boolean runBetweenPages(LongPredicate action) {
+    return action.test(getNextSequence());
   }
 
   synchronized void cancel() {
@@ -96,8 +111,12 @@ final class LogTail implements RetainedSubscriber {
   }
 
   @Override
-  public void handleEntry(MetadataEntry newEntry) {
-    entry = newEntry;
+  public synchronized void handleEntry(MetadataEntry newEntry) {
+    if (!endsAtCreation || newEntry.creation().equals(entry.creation())) {
+      entry = newEntry;
+    } else {
+      onError(new LogNotFoundException(logName));
+    }
   }
 
   @Override
@@ -110,8 +129,10 @@ final class LogTail implements RetainedSubscriber {
 
   @Override
   public synchronized void onError(Throwable cause) {
-    buffer.removeStream(requireNonNull(subscription));
-    onEnd.accept(cause);
+    if (!isCancelled) {
+      cancel();
+      onEnd.accept(cause);
+    }
   }
 
   @Override

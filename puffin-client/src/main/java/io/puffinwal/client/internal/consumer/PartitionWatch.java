@@ -44,6 +44,7 @@ final class PartitionWatch implements StreamTable.Handler, SubscriptionTable.Sub
   private final Backoff backoff = new Backoff(NodeChannel.TICK, Duration.ofSeconds(1));
   private @Nullable NodeChannel channel;
   private @Nullable Scope listing;
+  private boolean isListed;
   private long streamId;
   private int zoneIndex;
 
@@ -82,10 +83,16 @@ final class PartitionWatch implements StreamTable.Handler, SubscriptionTable.Sub
 
   /** Reports all logs again, from a listing that starts after this call. */
   void repeatListing() {
+    isListed = false;
     if (listing != null) {
       listing.end();
       startListing();
     }
+  }
+
+  /** Returns true if a listing has ended since the start or the last {@link #repeatListing}. */
+  boolean isListed() {
+    return isListed;
   }
 
   void stop() {
@@ -123,7 +130,10 @@ final class PartitionWatch implements StreamTable.Handler, SubscriptionTable.Sub
         request.partition(),
         request.prefix(),
         listener::handleListedLog,
-        backoff::resetDelay);
+        () -> {
+          isListed = true;
+          backoff.resetDelay();
+        });
   }
 
   private void recordRefusal(NodeChannel voter, Failure failure) {

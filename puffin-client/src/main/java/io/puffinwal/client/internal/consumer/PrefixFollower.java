@@ -1,5 +1,7 @@
 package io.puffinwal.client.internal.consumer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.SlotAssigned;
 import io.puffinwal.client.SlotRevoked;
 import io.puffinwal.client.internal.cluster.ClusterView;
@@ -10,6 +12,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.WatchLogs;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -86,6 +89,36 @@ final class PrefixFollower implements PartitionWatch.Listener {
     return followed == null ? null : followed.findAdvance(sequence);
   }
 
+  /** Returns the assigned slots whose logs, also the deleted ones, have all been listed. */
+  List<Integer> listStartedSlots() {
+    return assignmentBySlot.keySet().stream()
+        .filter(
+            slot ->
+                ConsumerSlots.streamPartitions(slot, getPartitionCount())
+                    .mapToObj(watchByPartition::get)
+                    .allMatch(watch -> watch != null && watch.isListed()))
+        .toList();
+  }
+
+  /** Returns a scope that ends with the current assignment of {@code slot}. */
+  Scope createSlotScope(int slot) {
+    return requireNonNull(assignmentBySlot.get(slot)).scope.createChild();
+  }
+
+  List<FollowedLog> listLogs(int slot) {
+    return List.copyOf(requireNonNull(assignmentBySlot.get(slot)).logs);
+  }
+
+  /** Returns the follower of a log of an assigned slot, and starts it if necessary. */
+  FollowedLog followLog(LogName log) {
+    FollowedLog followed = findRunningLog(log);
+    if (followed == null) {
+      followed = addLog(requireNonNull(findAssignment(log)), log);
+      followed.readMetadataLog();
+    }
+    return followed;
+  }
+
   @Override
   public void handleListedLog(LogName log, ReplicaState metadataLog) {
     Assignment assignment = findAssignment(log);
@@ -95,7 +128,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
     FollowedLog followed = findRunningLog(log);
     if (followed != null) {
       followed.handleChange();
-    } else if (!CursorReader.isAbsent(metadataLog)) {
+    } else if (!CursorReader.isAbsent(metadataLog) || context.clock() != null) {
       addLog(assignment, log).resumeAt(metadataLog);
     }
   }
@@ -115,7 +148,9 @@ final class PrefixFollower implements PartitionWatch.Listener {
   }
 
   private @Nullable Assignment findAssignment(LogName log) {
-    return assignmentBySlot.get(ConsumerSlots.computeSlot(log));
+    return context.consumer().holdsLog(log)
+        ? assignmentBySlot.get(ConsumerSlots.computeSlot(log))
+        : null;
   }
 
   private @Nullable FollowedLog findRunningLog(LogName log) {

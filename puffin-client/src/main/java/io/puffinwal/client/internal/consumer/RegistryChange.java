@@ -2,14 +2,17 @@ package io.puffinwal.client.internal.consumer;
 
 import io.puffinwal.client.ConsumerExpiredException;
 import io.puffinwal.client.ConsumerNotFoundException;
+import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ConsumerFlags;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ChangeConsumer;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
@@ -42,6 +45,7 @@ final class RegistryChange {
   private long acceptedId;
 
   private boolean isDrop;
+  private ConsumerOptions options = ConsumerOptions.DEFAULT;
 
   RegistryChange(ClusterView cluster, Scope scope, String name) {
     this.cluster = cluster;
@@ -49,7 +53,9 @@ final class RegistryChange {
     this.name = name;
   }
 
-  void openConsumer(ConsumerName consumer, Consumer<ConsumerRegistration> onOpened) {
+  void openConsumer(
+      ConsumerName consumer, ConsumerOptions newOptions, Consumer<ConsumerRegistration> onOpened) {
+    options = newOptions;
     step = registrations -> continueOpen(consumer, registrations, onOpened);
     cluster.runWhenReady(scope, () -> startStep(0));
   }
@@ -82,7 +88,14 @@ final class RegistryChange {
             .filter(other -> other.name().equals(consumer))
             .findFirst()
             .orElse(null);
-    if (registrations.isEmpty()) {
+    int featureLevel = cluster.getState().featureLevel();
+    if (!options.equals(ConsumerOptions.DEFAULT)
+        && featureLevel < Release.RELEASE_040_FEATURE_LEVEL) {
+      scope.fail(
+          new RequestRefusedException(
+              "The consumer's options need feature level 6: consumer=%s featureLevel=%d options=%s. Finish the cluster's upgrade."
+                  .formatted(name, featureLevel, options)));
+    } else if (registrations.isEmpty()) {
       long newId = cluster.getLoop().getRandom().nextLong(1, Long.MAX_VALUE);
       sendChange(ChangeConsumer.Operation.OPEN, consumer, newId, 0);
     } else if (existing == null) {
@@ -92,7 +105,12 @@ final class RegistryChange {
                   .formatted(name, consumer.logPrefix(), registrations.get(0).name().logPrefix())));
     } else if (existing.isExpired()) {
       scope.fail(new ConsumerExpiredException(name));
-    } else if (existing.isDropping() || !existing.ids().contains(acceptedId)) {
+    } else if (existing.isDropping()
+        || !existing.ids().contains(acceptedId)
+        || !existing
+            .flags()
+            .containsAll(
+                new ConsumerFlags(options.includesInternalLogs(), options.isExemptFromCap()))) {
       sendChange(ChangeConsumer.Operation.OPEN, consumer, existing.getId(), existing.revision());
     } else {
       onOpened.accept(existing);
@@ -152,7 +170,9 @@ final class RegistryChange {
               revision,
               name,
               consumer.logPrefix(),
-              state.consumers().getLastDroppedId()),
+              state.consumers().getLastDroppedId(),
+              options.includesInternalLogs(),
+              options.isExemptFromCap()),
           REQUEST_TIMEOUT,
           response -> handleResponse(id, response));
     }

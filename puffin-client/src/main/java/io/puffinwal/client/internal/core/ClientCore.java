@@ -297,7 +297,7 @@ public class ClientCore implements PuffinClient {
         .submit(
             future ->
                 call.accept(
-                    new ConsumerService(shard.cluster(), shard.dispatcher(), shard.reads()),
+                    new ConsumerService(shard.cluster(), shard.dispatcher(), shard.reads(), clock),
                     future));
   }
 

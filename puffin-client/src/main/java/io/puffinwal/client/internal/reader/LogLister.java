@@ -13,39 +13,35 @@ import io.puffinwal.protocol.message.ListMetadataLogs;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.ReplicaSummary;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 
 /**
  * Lists metadata logs, each with the latest state among a quorum of its voters. Not thread-safe.
  */
 public final class LogLister {
+  /** Receives each log. */
+  interface Listener {
+    /** {@code isUnanimous} is false if a voter of the quorum has not listed {@code log}. */
+    void handleState(LogName log, ReplicaState state, boolean isUnanimous);
+  }
+
   private final ClusterView cluster;
   private final Scope scope;
   private final OperationQueue queue;
-  private final String prefix;
-  private final boolean requiresAllLogs;
-  private final BiConsumer<LogName, ReplicaState> onState;
+  private final Listener listener;
   private final Runnable onEnd;
   private int pendingPageCount;
 
   LogLister(
-      ClusterView cluster,
-      Scope scope,
-      OperationQueue queue,
-      String prefix,
-      boolean requiresAllLogs,
-      BiConsumer<LogName, ReplicaState> onState,
-      Runnable onEnd) {
+      ClusterView cluster, Scope scope, OperationQueue queue, Listener listener, Runnable onEnd) {
     this.cluster = cluster;
     this.scope = scope;
     this.queue = queue;
-    this.prefix = prefix;
-    this.requiresAllLogs = requiresAllLogs;
-    this.onState = onState;
+    this.listener = listener;
     this.onEnd = onEnd;
   }
 
@@ -59,30 +55,29 @@ public final class LogLister {
         .withCursors(left.cursors().mergeWith(right.cursors()));
   }
 
-  void startPartition(int partition) {
-    requestPage(new ListMetadataLogs(partition, prefix, "", requiresAllLogs));
-  }
-
-  void start() {
+  void listAllPartitions(String prefix, boolean requiresAllLogs) {
     for (int partition = 0; partition < cluster.getState().partitions().size(); partition++) {
-      startPartition(partition);
+      requestPage(new ListMetadataLogs(partition, prefix, "", requiresAllLogs));
     }
   }
 
-  private void requestPage(ListMetadataLogs request) {
+  /** Lists the partition of {@code request} from that page on. */
+  void requestPage(ListMetadataLogs request) {
     pendingPageCount++;
     Scope pageScope = scope.createChild();
     queue.submit(pageScope, () -> new PageCall(pageScope, request).start());
   }
 
   /** Merges a quorum's pages, up to the last name that all of them cover. */
-  private void mergePages(int partition, List<Vote<ReplicaPage>> votes) {
+  private void mergePages(ListMetadataLogs request, List<Vote<ReplicaPage>> votes) {
     SortedMap<LogName, ReplicaState> stateByName = new TreeMap<>();
+    Map<LogName, Integer> voteCountByName = new HashMap<>();
     LogName lastName = null;
     for (Vote<ReplicaPage> vote : votes) {
       List<ReplicaSummary> replicas = vote.response().replicas();
       for (ReplicaSummary replica : replicas) {
         stateByName.merge(replica.id().name(), replica.state(), LogLister::mergeStates);
+        voteCountByName.merge(replica.id().name(), 1, Integer::sum);
       }
       if (vote.response().hasMore()) {
         LogName pageEnd = replicas.get(replicas.size() - 1).id().name();
@@ -91,11 +86,14 @@ public final class LogLister {
     }
     for (Map.Entry<LogName, ReplicaState> log : stateByName.entrySet()) {
       if (lastName == null || log.getKey().compareTo(lastName) <= 0) {
-        onState.accept(log.getKey(), log.getValue());
+        listener.handleState(
+            log.getKey(),
+            log.getValue(),
+            voteCountByName.getOrDefault(log.getKey(), 0) == votes.size());
       }
     }
     if (lastName != null) {
-      requestPage(new ListMetadataLogs(partition, prefix, lastName.toString(), requiresAllLogs));
+      requestPage(request.continueAfter(lastName.toString()));
     }
     if (--pendingPageCount == 0 && !scope.isEnded()) {
       onEnd.run();
@@ -118,8 +116,9 @@ public final class LogLister {
     @Override
     protected boolean isIntact(ReplicaPage page) {
       return !(page.hasMore() && page.replicas().isEmpty())
-          && page.replicas().stream()
-              .allMatch(replica -> TailQuery.hasIntactEntry(replica.id(), replica.state()));
+          && (request.hasOnlyPositions()
+              || page.replicas().stream()
+                  .allMatch(replica -> TailQuery.hasIntactEntry(replica.id(), replica.state())));
     }
 
     @Override
@@ -127,7 +126,7 @@ public final class LogLister {
       if (votes.size() >= route.getQuorumSize()) {
         finish();
         this.scope.end();
-        mergePages(request.partition(), votes);
+        mergePages(request, votes);
       }
     }
   }

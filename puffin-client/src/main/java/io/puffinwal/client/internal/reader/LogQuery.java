@@ -41,7 +41,8 @@ public final class LogQuery {
     public static final Goal ENTRY = new Goal(true, Long.MAX_VALUE, 0, 0, archive -> false);
 
     /** The exact range. */
-    static final Goal RANGE = new Goal(true, 0, Long.MAX_VALUE, Long.MAX_VALUE, archive -> false);
+    public static final Goal RANGE =
+        new Goal(true, 0, Long.MAX_VALUE, Long.MAX_VALUE, archive -> false);
 
     /** The end as far as it is provable, and an entry whose truncation point is irrelevant. */
     public static final Goal END = ofTail(Long.MAX_VALUE);

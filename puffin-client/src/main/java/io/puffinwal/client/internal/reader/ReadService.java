@@ -22,10 +22,12 @@ import io.puffinwal.client.internal.reader.UnknownAppendTable.UnknownAppend;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.ListMetadataLogs;
 import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
@@ -245,9 +247,10 @@ public final class ReadService {
       BiConsumer<LogName, ReplicaState> onState,
       Runnable onEnd) {
     var queue = new OperationQueue(cluster.getLoop(), queryPermits);
-    cluster.runWhenReady(
-        scope,
-        new LogLister(cluster, scope, queue, prefix, requiresAllLogs, onState, onEnd)::start);
+    var lister =
+        new LogLister(
+            cluster, scope, queue, (log, state, isUnanimous) -> onState.accept(log, state), onEnd);
+    cluster.runWhenReady(scope, () -> lister.listAllPartitions(prefix, requiresAllLogs));
   }
 
   /** Like {@link #listMetadataLogs}, for all logs of one partition. */
@@ -258,8 +261,35 @@ public final class ReadService {
       BiConsumer<LogName, ReplicaState> onState,
       Runnable onEnd) {
     new LogLister(
-            cluster, scope, streamQueries, prefix, /* requiresAllLogs= */ true, onState, onEnd)
-        .startPartition(partition);
+            cluster,
+            scope,
+            streamQueries,
+            (log, state, isUnanimous) -> onState.accept(log, state),
+            onEnd)
+        .requestPage(new ListMetadataLogs(partition, prefix, "", /* requiresAllLogs= */ true));
+  }
+
+  /**
+   * Passes the greatest position among a quorum for each metadata log of one partition that may
+   * exist. It is null if one of those voters has not listed the log, because it may have deleted
+   * it.
+   */
+  public void listPositions(
+      Scope scope,
+      int partition,
+      String prefix,
+      BiConsumer<LogName, @Nullable Position> onPosition,
+      Runnable onEnd) {
+    new LogLister(
+            cluster,
+            scope,
+            callQueries,
+            (log, state, isUnanimous) ->
+                onPosition.accept(log, isUnanimous ? state.position() : null),
+            onEnd)
+        .requestPage(
+            new ListMetadataLogs(
+                partition, prefix, "", /* requiresAllLogs= */ true, /* hasOnlyPositions= */ true));
   }
 
   /** Runs {@code query} with a permit, which it keeps until {@code scope} ends. */

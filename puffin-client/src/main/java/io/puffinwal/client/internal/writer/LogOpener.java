@@ -16,10 +16,12 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.metadatalog.Creation;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Opening;
 import io.puffinwal.protocol.metadatalog.Segment;
@@ -348,7 +350,12 @@ final class LogOpener {
               .expireOutcomes(
                   Instant.ofEpochMilli(opening.timeMillis()),
                   cluster.getSettings().outcomeRetention());
-      return restoredEpochs.updateReservation(previous, next);
+      boolean isCreatedAgain =
+          previous.isDeleted()
+              && previous.epoch() != MetadataEntry.NONE.epoch()
+              && cluster.getState().featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL;
+      return restoredEpochs.updateReservation(
+          previous, isCreatedAgain ? next.withCreation(new Creation(epoch, startSequence)) : next);
     }
 
     /** Step 4. */
