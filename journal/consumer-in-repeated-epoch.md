@@ -1,5 +1,3 @@
-Superseded by [history-numbers](history-numbers.md).
-
 # A running consumer skipped records of an epoch that was granted twice
 
 2027-01-09. Left open by a developer (a model) in [cursors-beyond-the-end](cursors-beyond-the-end.md).

@@ -1,5 +1,3 @@
-Superseded by [history-numbers](history-numbers.md).
-
 # A commit that the next open did not see skipped the replacing records
 
 2027-01-10. Left open by a developer (a model) in [cursors-beyond-the-end](cursors-beyond-the-end.md).

@@ -1,5 +1,3 @@
-Superseded by [history-numbers](history-numbers.md).
-
 # A consumer skipped the records that replaced lost ones
 
 2027-01-09. Left open by a developer (a model) in [cursors-after-a-fork](cursors-after-a-fork.md).

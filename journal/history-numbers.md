@@ -1,6 +1,6 @@
 # History numbers
 
-Topic: consumers. Date: 2027-01-10. Result: After a false statement to `trust-disks`, readers fail or repeat records and skip none; one comparison replaces four mechanisms.
+Topic: consumers. Date: 2027-01-10. Result: Reverted after its second independent test found a wrong answer, although it skipped far fewer records than what it replaced.
 
 ## The problem
 
@@ -121,3 +121,26 @@ The oracle now accepts replaced ids after a statement or rebuild, but only in a 
 The plan was to revert this design if it is broken twice. Its first independent test found seven faults, which the sections above describe. Four were fixed at once, and the consumers' skip at level 5 afterwards. Two outages remain as known issues.
 That counts here as being broken once, because they came from one attempt, and because a revert would skip more: 2,000 records against none in the same run on real processes.
 The fixes have not been attacked yet. A wrong answer in a second independent test decides against the design.
+
+## The revert
+
+The second independent test, by another model, found a wrong answer in 4 of 4 seeds. An application reads a log, and opens a standby at its end while the partition waits for the statement.
+The stream takes its position from its first view, which is already of the new history. The standby then takes over with the lost record in its state. Release 0.3.1 gives the same wrong answer.
+
+That is the second break, so the design is reverted, as planned. The tester thought the case fixable within the design, by remembering the client's number at the subscription. The same was true of the first round's cases,
+and the rule exists to end such a series of fixes for a fault beyond the model.
+
+**The revert removes no wrong answer, and brings some back.** The tester advised against it, and ran one random test of 1,200 seeds against each version:
+
+| Seeds with | 0.3.1 | History numbers | After the revert |
+|---|---|---|---|
+| An append that was acknowledged after the statement, and is then absent or different | 26 | 0 | 0 |
+| A consumer that skips a record, or a tail that keeps a lost one | 7 | 0 | 6 |
+| A consumer that never receives the new records | 39 | 13 | 18 |
+
+The first row was unknown when the rule was set. One step therefore stays, because it needs no number: writers recover when the cluster state shows a given-up disk, and fail if their writes are gone (`WritersAfterLossTest`).
+KI-8 and KI-9 are open again, with four further cases in `ReadersAfterLossTest`.
+The simulation of false statements stays, as an expected failure. Cursors take 16 bytes again, a true statement at level 5 resets no consumer, and KI-207 and KI-211 are gone.
+
+The design's most complete form is commit 9b88d48b, which also protects the snapshots of owner groups. Whoever returns to it should let the *application* hold the position, as that commit does with
+`LogWriter.containsPosition`: both rounds broke it where a stream had to guess the history of records that the application had read elsewhere.

@@ -7,7 +7,7 @@ Topic: verification. Date: 2027-01-10. Result: What models' reviews and tests su
 | Lead | Scenario |
 |---|---|
 | A group's standby skips the loss check at its takeover. `LogFollower.finishReplay` lacks the `checkLoss` of the client's standby | A standby has applied [0, 100), a false statement loses [80, 100), and another process appends 25 records before the standby acquires the log. One attempt failed in its set-up |
-| A truncation inside a batch succeeds after a false statement has lost the entry's `hasBatches` | Roll back only the metadata log's partition, open again, and truncate at 1 in a batch [0, 2). An open that starts a history number could set the flag |
+| A truncation inside a batch succeeds after a false statement has lost the entry's `hasBatches` | Roll back only the metadata log's partition, open again, and truncate at 1 in a batch [0, 2). |
 | A node accepts an append that ends inside a batch | The test kit's `forceUnknownOutcome` once stored only a batch's first record, and the next takeover hung |
 | An import with batches into a cluster at level 5 fails midway | `LogRestorer.verifyTarget` does not check the level |
 

@@ -1,5 +1,3 @@
-Superseded by [history-numbers](history-numbers.md).
-
 # A writer could reset another principal's consumer
 
 2027-01-09. Found by an independent reviewer (a model), in the code of the fix for [cursors-beyond-the-end](cursors-beyond-the-end.md). No release had it.

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The consumer was never registered, has been dropped or has expired, or its cursors were reset
- * after a conflict or a possible loss of records.
+ * after a fork or a loss of records.
  */
 public class ConsumerNotFoundException extends PuffinException {
   private static final long serialVersionUID = 1;
@@ -12,7 +12,7 @@ public class ConsumerNotFoundException extends PuffinException {
   /** Creates the failure for {@code consumerName}. */
   public ConsumerNotFoundException(String consumerName) {
     super(
-        "Consumer was never registered, was reset after a conflict or a possible loss of records, or has been dropped: consumer="
+        "Consumer was never registered, was reset after a fork or a loss of records, or has been dropped: consumer="
             + consumerName,
         null);
   }

@@ -116,8 +116,8 @@ public interface LogReader {
   /**
    * Streams the records from {@code startSequenceInclusive} on, including future ones, which a
    * replica pushes as they commit. Follows takeovers. It waits through outages, including one at
-   * its start, and never completes normally. It fails with {@link ClosedException} if a false
-   * statement to {@code trust-disks} has lost a delivered record.
+   * its start, and never completes normally. It fails with {@link ClosedException} if it finds that
+   * a false statement to {@code trust-disks} has lost a delivered record.
    */
   Flow.Publisher<List<LogRecord>> tailRecords(long startSequenceInclusive);
 }

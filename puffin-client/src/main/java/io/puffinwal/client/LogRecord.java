@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param payload its bytes; the array belongs to the receiver
  * @param timestampMillis the Unix time at which its writer accepted it, which never decreases
  *     within a log; 0 if the writer was opened below feature level 4. {@link #equals} ignores it
- * @param historyNumber rises within a log at the first open after an operator has given up a disk,
- *     so it distinguishes a lost record from the one that has replaced it. {@link #equals} ignores
- *     it
  * @param batchIndex its index in the atomic batch that appended it, or 0. {@link #equals} ignores
  *     it
  * @param batchSize the number of records in that batch, or 1. {@link #equals} ignores it
@@ -25,21 +22,11 @@ public record LogRecord(
     long epoch,
     byte[] payload,
     long timestampMillis,
-    long historyNumber,
     int batchIndex,
     int batchSize) {
-  /** The history number of a record that was not read from a log. */
-  public static final long UNKNOWN_HISTORY = -1;
-
   /** Creates a record that was appended alone. */
-  public LogRecord(
-      long sequence, long epoch, byte[] payload, long timestampMillis, long historyNumber) {
-    this(sequence, epoch, payload, timestampMillis, historyNumber, 0, 1);
-  }
-
-  /** Creates a record without a history number. */
   public LogRecord(long sequence, long epoch, byte[] payload, long timestampMillis) {
-    this(sequence, epoch, payload, timestampMillis, UNKNOWN_HISTORY);
+    this(sequence, epoch, payload, timestampMillis, 0, 1);
   }
 
   /** Creates a record without a timestamp. */

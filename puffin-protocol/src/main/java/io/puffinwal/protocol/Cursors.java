@@ -1,106 +1,123 @@
 package io.puffinwal.protocol;
 
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R26: the cursors of one log, by consumer id. Each is a {@link LogPosition} that only grows, so
- * replicas merge them in any order. Immutable.
+ * R26: the cursors of one log, by consumer id. Each only grows, so replicas merge them in any
+ * order. Immutable.
  *
- * <p>Feature level 5 stores no history number, and a 16-bit tag instead of an epoch. Tags are not
- * evaluated, but release 0.3.1 must find the same bytes and digests. The layout of level 6 is used
- * only if a cursor needs it. Fields without a type are varints.
- *
- * <pre>
- * level 5 = count  (id:u64  sequence  |  ~id:u64  (sequence &lt;&lt; 16 | tag))*
- * level 6 = 0  count  (id:u64  historyNumber  sequence  epochCode)*
- * </pre>
+ * <p>From feature level 5 on, a cursor can have a tag: a residue of the epoch of its last record.
+ * Its value is then {@code ~(sequence << 16 | tag)}. The encoding complements both the id and that
+ * value, so version 0.3.0 would find no cursor instead of too great a one.
  */
 public final class Cursors {
   public static final Cursors NONE = new Cursors(new long[0]);
 
-  /** The id of no consumer. Its sequence is {@link #getRemovalVersion}. */
+  /** One cursor. {@code tag} is 0 if it has none. */
+  public record Cursor(long sequence, long tag) {
+    public static final Cursor NONE = new Cursor(0, 0);
+
+    /** Returns true if its last record is known not to be of {@code epoch}, where 0 is unknown. */
+    public boolean contradictsEpoch(long epoch) {
+      return tag != 0 && epoch != 0 && tag != computeTag(epoch);
+    }
+  }
+
+  /** The id of no consumer. Its entry holds {@link #getRemovalVersion}. */
   private static final long REMOVAL_ID = 0;
 
   private static final int TAG_BITS = 16;
   private static final long MAX_TAG = (1 << TAG_BITS) - 1;
+  private static final long MAX_TAGGED_SEQUENCE = Long.MAX_VALUE >>> TAG_BITS;
 
-  // The offsets in a row, after the consumer id. Two rows of one id are compared in this order.
-  private static final int HISTORY_NUMBER = 1;
-  private static final int SEQUENCE = 2;
+  /** Pairs of a consumer id and a value, in the order of the ids. */
+  private final long[] pairs;
 
-  /** 0, a tag, or MAX_TAG plus an epoch. */
-  private static final int EPOCH_CODE = 3;
-
-  private static final int ROW_LENGTH = 4;
-
-  /** One row per cursor, in the order of the ids. */
-  private final long[] rows;
-
-  private Cursors(long[] rows) {
-    this.rows = rows;
+  private Cursors(long[] pairs) {
+    this.pairs = pairs;
   }
 
-  /** Returns a cursor that has only a sequence, which every feature level can store. */
   public static Cursors of(long consumerId, long sequence) {
-    return new Cursors(new long[] {consumerId, 0, sequence, 0});
+    return new Cursors(new long[] {consumerId, sequence});
   }
 
-  /** Returns a cursor of feature level 6. */
-  public static Cursors of(long consumerId, LogPosition position) {
-    long epoch = position.epoch();
-    long epochCode = epoch <= 0 || epoch > Long.MAX_VALUE - MAX_TAG ? 0 : MAX_TAG + epoch;
-    return new Cursors(
-        new long[] {consumerId, position.historyNumber(), position.sequence(), epochCode});
+  /** {@code epoch} is that of the record before {@code sequence}, or 0 if it is unknown. */
+  public static Cursors of(long consumerId, long sequence, long epoch) {
+    return epoch == 0 || sequence > MAX_TAGGED_SEQUENCE
+        ? of(consumerId, sequence)
+        : new Cursors(new long[] {consumerId, ~(sequence << TAG_BITS | computeTag(epoch))});
   }
 
-  /** Returns the cursor that release 0.3.1 stores for {@code position}. */
-  public static Cursors ofLevel5(long consumerId, LogPosition position) {
-    boolean hasTag = position.epoch() > 0 && position.sequence() <= Long.MAX_VALUE >>> TAG_BITS;
-    long tag = hasTag ? 1 + position.epoch() % MAX_TAG : 0;
-    return new Cursors(new long[] {consumerId, 0, position.sequence(), tag});
+  private static long computeTag(long epoch) {
+    return 1 + epoch % MAX_TAG;
+  }
+
+  private static long extractSequence(long value) {
+    return value < 0 ? ~value >>> TAG_BITS : value;
+  }
+
+  /** A total order: by sequence, and then by tag, with an untagged value first. */
+  private static long selectGreater(long value, long other) {
+    int order = Long.compare(extractSequence(value), extractSequence(other));
+    return order == 0 ? Math.min(value, other) : order > 0 ? value : other;
   }
 
   public boolean isEmpty() {
-    return rows.length == 0;
+    return pairs.length == 0;
   }
 
-  /** Returns their size on the heap. Each is at most 3 bytes larger when it is encoded. */
+  /** Returns their size on the heap. Each is at most 2 bytes larger when it is encoded. */
   public int getSizeBytes() {
-    return rows.length * Long.BYTES;
+    return pairs.length * Long.BYTES;
   }
 
-  /**
-   * Returns the greatest cursor of {@code consumerIds}, or {@link LogPosition#START}. It may count
-   * lost records, so only the log's entry tells where the consumer continues.
-   */
-  public LogPosition getPosition(List<Long> consumerIds) {
-    LogPosition position = LogPosition.START;
+  /** Returns the greatest cursor of {@code consumerIds}, or 0. */
+  public long getSequence(List<Long> consumerIds) {
+    return extractSequence(getValue(consumerIds));
+  }
+
+  /** The same, with its tag. */
+  public Cursor getCursor(List<Long> consumerIds) {
+    long value = getValue(consumerIds);
+    return new Cursor(extractSequence(value), value < 0 ? ~value & MAX_TAG : 0);
+  }
+
+  private long getValue(List<Long> consumerIds) {
+    long value = 0;
     for (long consumerId : consumerIds) {
-      position = LogPosition.max(position, getPosition(consumerId));
+      value = selectGreater(value, getValue(consumerId));
     }
-    return position;
+    return value;
   }
 
-  private LogPosition getPosition(long consumerId) {
-    for (int low = 0, high = rows.length / ROW_LENGTH; low < high; ) {
+  private long getValue(long consumerId) {
+    for (int low = 0, high = pairs.length / 2; low < high; ) {
       int middle = (low + high) >>> 1;
-      int offset = middle * ROW_LENGTH;
-      if (rows[offset] == consumerId) {
-        return new LogPosition(
-            rows[offset + HISTORY_NUMBER],
-            Math.max(LogPosition.UNKNOWN_EPOCH, rows[offset + EPOCH_CODE] - MAX_TAG),
-            rows[offset + SEQUENCE]);
-      } else if (rows[offset] < consumerId) {
+      if (pairs[2 * middle] == consumerId) {
+        return pairs[2 * middle + 1];
+      } else if (pairs[2 * middle] < consumerId) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return LogPosition.START;
+    return 0;
+  }
+
+  /** Returns the ids of the consumers whose cursor exceeds {@code sequence}. */
+  public List<Long> listIdsAbove(long sequence) {
+    List<Long> consumerIds = new ArrayList<>();
+    for (int index = 0; index < pairs.length; index += 2) {
+      if (pairs[index] != REMOVAL_ID && extractSequence(pairs[index + 1]) > sequence) {
+        consumerIds.add(pairs[index]);
+      }
+    }
+    return consumerIds;
   }
 
   /** Returns the maximum of each cursor. */
@@ -108,25 +125,20 @@ public final class Cursors {
     if (other.isEmpty() || equals(other)) {
       return this;
     }
-    long[] merged = new long[rows.length + other.rows.length];
+    long[] merged = new long[pairs.length + other.pairs.length];
     int length = 0;
-    for (int left = 0, right = 0; left < rows.length || right < other.rows.length; ) {
+    for (int left = 0, right = 0; left < pairs.length || right < other.pairs.length; length += 2) {
       boolean takesLeft =
-          right == other.rows.length
-              || (left < rows.length
-                  && Arrays.compare(
-                          rows, left, left + ROW_LENGTH, other.rows, right, right + ROW_LENGTH)
-                      <= 0);
-      long[] source = takesLeft ? rows : other.rows;
-      int offset = takesLeft ? left : right;
-      if (length > 0 && merged[length - ROW_LENGTH] == source[offset]) {
-        // The greater row of an id follows the lesser one, and replaces it.
-        length -= ROW_LENGTH;
+          right == other.pairs.length || (left < pairs.length && pairs[left] <= other.pairs[right]);
+      merged[length] = takesLeft ? pairs[left] : other.pairs[right];
+      if (takesLeft) {
+        merged[length + 1] = pairs[left + 1];
+        left += 2;
       }
-      System.arraycopy(source, offset, merged, length, ROW_LENGTH);
-      length += ROW_LENGTH;
-      left += takesLeft ? ROW_LENGTH : 0;
-      right += takesLeft ? 0 : ROW_LENGTH;
+      if (right < other.pairs.length && other.pairs[right] == merged[length]) {
+        merged[length + 1] = selectGreater(merged[length + 1], other.pairs[right + 1]);
+        right += 2;
+      }
     }
     return new Cursors(Arrays.copyOf(merged, length));
   }
@@ -136,20 +148,20 @@ public final class Cursors {
    * earlier state, a consumer without a cursor may have had one.
    */
   public long getRemovalVersion() {
-    return getPosition(REMOVAL_ID).sequence();
+    return extractSequence(getValue(REMOVAL_ID));
   }
 
   /** Removes the cursors of the consumers that are dropped in the state of {@code stateVersion}. */
   public Cursors removeIf(LongPredicate isDropped, long stateVersion) {
-    long[] kept = new long[rows.length];
+    long[] kept = new long[pairs.length];
     int length = 0;
-    for (int offset = 0; offset < rows.length; offset += ROW_LENGTH) {
-      if (!isDropped.test(rows[offset])) {
-        System.arraycopy(rows, offset, kept, length, ROW_LENGTH);
-        length += ROW_LENGTH;
+    for (int index = 0; index < pairs.length; index += 2) {
+      if (!isDropped.test(pairs[index])) {
+        kept[length++] = pairs[index];
+        kept[length++] = pairs[index + 1];
       }
     }
-    return length == rows.length
+    return length == pairs.length
         ? this
         : new Cursors(Arrays.copyOf(kept, length)).mergeWith(of(REMOVAL_ID, stateVersion));
   }
@@ -157,83 +169,44 @@ public final class Cursors {
   /** R19: returns a hash that is 0 without cursors. */
   public long computeDigest() {
     long digest = 0;
-    for (int offset = 0; offset < rows.length; offset += ROW_LENGTH) {
-      digest = Wire.mixBits(digest + rows[offset]);
-      if (fitsLevel5(offset)) {
-        digest = Wire.mixBits(digest + getLevel5Value(offset));
-      } else {
-        for (int field = HISTORY_NUMBER; field < ROW_LENGTH; field++) {
-          digest = Wire.mixBits(digest + rows[offset + field]);
-        }
-      }
+    for (long value : pairs) {
+      digest = Wire.mixBits(digest + value);
     }
     return digest;
   }
 
-  private boolean fitsLevel5(int offset) {
-    return rows[offset + HISTORY_NUMBER] == 0 && rows[offset + EPOCH_CODE] <= MAX_TAG;
-  }
-
-  /** Returns the sequence, or the complement of the sequence with its tag. */
-  private long getLevel5Value(int offset) {
-    long tag = rows[offset + EPOCH_CODE];
-    return tag == 0 ? rows[offset + SEQUENCE] : ~(rows[offset + SEQUENCE] << TAG_BITS | tag);
-  }
-
   static Cursors decode(ByteBuf in) {
-    int level5Count = Wire.readLength(in);
-    long[] rows = new long[ROW_LENGTH * (level5Count > 0 ? level5Count : Wire.readLength(in))];
-    for (int offset = 0; offset < rows.length; offset += ROW_LENGTH) {
+    long[] pairs = new long[2 * Wire.readLength(in)];
+    for (int index = 0; index < pairs.length; index += 2) {
       long key = in.readLong();
-      rows[offset] = key < 0 ? ~key : key;
-      if (level5Count > 0) {
-        long value = Wire.readVarLong(in);
-        rows[offset + SEQUENCE] = key < 0 ? value >>> TAG_BITS : value;
-        rows[offset + EPOCH_CODE] = key < 0 ? value & MAX_TAG : 0;
-      } else {
-        for (int field = HISTORY_NUMBER; field < ROW_LENGTH; field++) {
-          rows[offset + field] = Wire.readVarLong(in);
-        }
-      }
+      long value = Wire.readVarLong(in);
+      pairs[index] = key < 0 ? ~key : key;
+      pairs[index + 1] = key < 0 ? ~value : value;
     }
-    return new Cursors(rows);
+    return new Cursors(pairs);
   }
 
   void encode(ByteBuf out) {
-    boolean isLevel5 = !isEmpty();
-    for (int offset = 0; offset < rows.length; offset += ROW_LENGTH) {
-      isLevel5 &= fitsLevel5(offset);
-    }
-    if (!isLevel5) {
-      Wire.writeVarLong(out, 0);
-    }
-    Wire.writeVarLong(out, rows.length / ROW_LENGTH);
-    for (int offset = 0; offset < rows.length; offset += ROW_LENGTH) {
-      if (isLevel5) {
-        long value = getLevel5Value(offset);
-        out.writeLong(value < 0 ? ~rows[offset] : rows[offset]);
-        Wire.writeVarLong(out, value < 0 ? ~value : value);
-      } else {
-        out.writeLong(rows[offset]);
-        for (int field = HISTORY_NUMBER; field < ROW_LENGTH; field++) {
-          Wire.writeVarLong(out, rows[offset + field]);
-        }
-      }
+    Wire.writeVarLong(out, pairs.length / 2);
+    for (int index = 0; index < pairs.length; index += 2) {
+      long value = pairs[index + 1];
+      out.writeLong(value < 0 ? ~pairs[index] : pairs[index]);
+      Wire.writeVarLong(out, value < 0 ? ~value : value);
     }
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Cursors cursors && Arrays.equals(rows, cursors.rows);
+    return other instanceof Cursors cursors && Arrays.equals(pairs, cursors.pairs);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(rows);
+    return Arrays.hashCode(pairs);
   }
 
   @Override
   public String toString() {
-    return Arrays.toString(rows);
+    return Arrays.toString(pairs);
   }
 }

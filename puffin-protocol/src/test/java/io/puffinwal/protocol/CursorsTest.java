@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -28,26 +27,24 @@ class CursorsTest {
       Cursors merged = replicas[0].mergeWith(replicas[1]);
 
       assertThat(merged).isEqualTo(replicas[1].mergeWith(replicas[0]));
-      expected.forEach((id, sequence) -> assertThat(getSequence(merged, id)).isEqualTo(sequence));
+      expected.forEach(
+          (id, sequence) -> assertThat(merged.getSequence(List.of(id))).isEqualTo(sequence));
       assertThat(Wire.decode(Unpooled.wrappedBuffer(Wire.encode(merged::encode)), Cursors::decode))
           .isEqualTo(merged);
     }
   }
 
   @Test
-  void cursorsOfBothFeatureLevelsMergeInAnyOrder() {
+  void taggedAndUntaggedCursorsMergeInAnyOrder() {
     List<Cursors> ascending =
         List.of(
-            createTagged(4, 9),
+            Cursors.of(1, 4, 9),
             Cursors.of(1, 5),
-            createTagged(5, 2),
-            createTagged(5, 3),
-            Cursors.of(1, new LogPosition(0, 1, 5)),
-            createTagged(6, 1),
-            createTagged((1L << 47) - 1, Long.MAX_VALUE),
-            createTagged(1L << 47, 1),
-            Cursors.of(1, new LogPosition(1, Long.MAX_VALUE, 2)),
-            Cursors.of(1, new LogPosition(1, 1L << 62, 3)));
+            Cursors.of(1, 5, 2),
+            Cursors.of(1, 5, 3),
+            Cursors.of(1, 6, 1),
+            Cursors.of(1, (1L << 47) - 1, Long.MAX_VALUE),
+            Cursors.of(1, 1L << 47, 1));
     for (int index = 0; index < ascending.size(); index++) {
       Cursors greater = ascending.get(index);
       for (Cursors lesser : ascending.subList(0, index)) {
@@ -58,52 +55,31 @@ class CursorsTest {
       assertThat(Wire.decode(Unpooled.wrappedBuffer(encoded), Cursors::decode)).isEqualTo(greater);
     }
     assertThat(ascending)
-        .map(cursors -> getSequence(cursors, 1L))
-        .containsExactly(4L, 5L, 5L, 5L, 5L, 6L, (1L << 47) - 1, 1L << 47, 2L, 3L);
-    assertThat(ascending).map(Cursors::computeDigest).doesNotHaveDuplicates();
-  }
-
-  /** Release 0.3.1 has computed the bytes and the digest. */
-  @Test
-  void level5CursorsKeepTheirBytesAndDigest() {
-    byte[] encoded = HexFormat.of().parseHex("02fffffffffffffffe88805000000000000000020a");
-    Cursors cursors = Cursors.of(2, 10).mergeWith(createTagged(20, 7));
-
-    assertThat(Wire.decode(Unpooled.wrappedBuffer(encoded), Cursors::decode)).isEqualTo(cursors);
-    assertThat(Wire.encode(cursors::encode)).isEqualTo(encoded);
-    assertThat(cursors.computeDigest()).isEqualTo(5829124644549993599L);
-    assertThat(cursors.getPosition(List.of(1L)))
-        .isEqualTo(new LogPosition(0, LogPosition.UNKNOWN_EPOCH, 20));
+        .map(cursors -> cursors.getSequence(List.of(1L)))
+        .containsExactly(4L, 5L, 5L, 5L, 6L, (1L << 47) - 1, 1L << 47);
   }
 
   @Test
-  void level6LayoutKeepsPositionsAndTags() {
-    var position = new LogPosition(3, 1L << 50, 10);
-    Cursors cursors = Cursors.of(2, position).mergeWith(createTagged(20, 7));
+  void onlyATagContradictsAKnownEpoch() {
+    Cursors cursors = Cursors.of(1, 10).mergeWith(Cursors.of(2, 20, 7));
 
-    Cursors decoded =
-        Wire.decode(Unpooled.wrappedBuffer(Wire.encode(cursors::encode)), Cursors::decode);
-
-    assertThat(decoded).isEqualTo(cursors);
-    assertThat(decoded.getPosition(List.of(1L, 2L))).isEqualTo(position);
+    assertThat(cursors.getCursor(List.of(1L)).contradictsEpoch(8)).isFalse();
+    Cursors.Cursor tagged = cursors.getCursor(List.of(1L, 2L));
+    assertThat(tagged.contradictsEpoch(8)).isTrue();
+    assertThat(tagged.contradictsEpoch(7)).isFalse();
+    assertThat(tagged.contradictsEpoch(0)).isFalse();
+    assertThat(cursors.listIdsAbove(19)).containsExactly(2L);
+    assertThat(cursors.listIdsAbove(20)).isEmpty();
   }
 
   @Test
   void removesOnlyTheCursorsOfDroppedConsumers() {
     Cursors cursors = Cursors.of(1, 10).mergeWith(Cursors.of(2, 20));
 
-    assertThat(getSequence(cursors, 1L, 2L)).isEqualTo(20);
+    assertThat(cursors.getSequence(List.of(1L, 2L))).isEqualTo(20);
     Cursors remaining = cursors.removeIf(id -> id == 2, 7);
-    assertThat(getSequence(remaining, 1L, 2L)).isEqualTo(10);
+    assertThat(remaining.getSequence(List.of(1L, 2L))).isEqualTo(10);
     assertThat(remaining.getRemovalVersion()).isEqualTo(7);
     assertThat(cursors.removeIf(id -> id == 3, 7).getRemovalVersion()).isZero();
-  }
-
-  private static Cursors createTagged(long sequence, long epoch) {
-    return Cursors.ofLevel5(1, new LogPosition(0, epoch, sequence));
-  }
-
-  private static long getSequence(Cursors cursors, Long... consumerIds) {
-    return cursors.getPosition(List.of(consumerIds)).sequence();
   }
 }

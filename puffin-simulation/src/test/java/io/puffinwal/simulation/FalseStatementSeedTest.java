@@ -8,6 +8,7 @@ import io.puffinwal.simulation.statement.FalseStatementRun;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class FalseStatementSeedTest {
@@ -15,6 +16,9 @@ class FalseStatementSeedTest {
 
   /** Replay a failure with {@code bin/simulate --false-statements --trace SEED}. */
   @Test
+  @ExpectedToFail(
+      value = "Readers infer a loss from epochs and sequences, which the loss repeats",
+      withExceptions = AssertionError.class)
   void readersSkipNoRecordAndReportLosses() {
     long seedCountWithLoss =
         LongStream.range(0, SEED_COUNT)

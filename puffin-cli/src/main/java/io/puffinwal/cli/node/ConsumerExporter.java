@@ -26,14 +26,16 @@ record ConsumerExporter(ConsumerRegistry registry, Consumer<ExportLine> output) 
   }
 
   /**
-   * Lowers a cursor that counts a record which {@code entry} has replaced, so that its consumer
-   * skips none.
+   * Omits a cursor that counts a record which {@code entry} has replaced, so that its consumer
+   * receives the stored records again instead of skipping some.
    */
   void exportCursors(LogName log, MetadataEntry entry, Cursors cursors) {
     for (ConsumerRegistration consumer : registry.listByLog(log)) {
-      long sequence = entry.findCommonEnd(cursors.getPosition(consumer.ids()));
-      if (sequence > 0) {
-        output.accept(new ExportLine.CursorLine(consumer.name().name(), log.toString(), sequence));
+      Cursors.Cursor cursor = cursors.getCursor(consumer.ids());
+      if (cursor.sequence() > 0
+          && !cursor.contradictsEpoch(entry.findEpoch(cursor.sequence() - 1))) {
+        output.accept(
+            new ExportLine.CursorLine(consumer.name().name(), log.toString(), cursor.sequence()));
       }
     }
   }

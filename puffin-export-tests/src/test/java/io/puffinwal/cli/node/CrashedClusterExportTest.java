@@ -323,7 +323,6 @@ class CrashedClusterExportTest {
                         line.epoch(),
                         requireNonNull(line.payloadBase64()),
                         line.timestampMillis(),
-                        LogRecord.UNKNOWN_HISTORY,
                         line.batchIndex(),
                         Math.max(1, line.batchSize())))
             .toList();

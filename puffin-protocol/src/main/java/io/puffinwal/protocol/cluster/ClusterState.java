@@ -22,7 +22,6 @@ import java.util.UUID;
  * @param featureLevel see {@link Release}
  * @param formerAddresses written and read only by release 0.3.1, whose checksum of a state covers
  *     them. They are passed on unchanged until the feature level is raised
- * @param historyNumber R26: raised whenever records may have been lost, and 0 below feature level 6
  * @param isRestored R13: whether a restore has started in this cluster. It never becomes false
  *     again, and is false below feature level 6
  */
@@ -38,7 +37,6 @@ public record ClusterState(
     ConsumerRegistry consumers,
     int featureLevel,
     List<String> formerAddresses,
-    long historyNumber,
     boolean isRestored)
     implements ClusterStateBuilder.With {
   public ClusterState {
@@ -68,7 +66,6 @@ public record ClusterState(
         ConsumerRegistry.EMPTY,
         Release.CURRENT.maxFeatureLevel(),
         List.of(),
-        0,
         /* isRestored= */ false);
   }
 
@@ -95,19 +92,6 @@ public record ClusterState(
 
   public ClusterState withController(String nodeId) {
     return withControllerNodeId(nodeId);
-  }
-
-  /**
-   * R26: raises the history number, from feature level 6 on. It exceeds the version, so a rebuilt
-   * state, whose version exceeds all earlier ones, never reuses a number.
-   */
-  public ClusterState startHistory() {
-    return hasHistoryNumbers() ? withHistoryNumber(Math.max(version, historyNumber) + 1) : this;
-  }
-
-  /** R26: if false, a change that may lose records must reset the consumers' cursors instead. */
-  public boolean hasHistoryNumbers() {
-    return featureLevel >= Release.RELEASE_040_FEATURE_LEVEL;
   }
 
   /**

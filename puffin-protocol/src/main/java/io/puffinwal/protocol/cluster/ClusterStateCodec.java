@@ -20,10 +20,10 @@ public final class ClusterStateCodec {
   private static final int FORMAT_VERSION_WITH_FORMER_ADDRESSES = 4;
 
   /**
-   * Written from feature level 6 on, even for history number 0. Further data follows a stored state
-   * at that level, and an earlier release then reports the format instead of trailing bytes.
+   * Written from feature level 6 on, even without the mark. Further data follows a stored state at
+   * that level, and an earlier release then reports the format instead of trailing bytes.
    */
-  private static final int FORMAT_VERSION_WITH_HISTORY_NUMBER = 5;
+  private static final int FORMAT_VERSION_WITH_RESTORE_MARK = 5;
 
   private static final int FIRST_FORMAT_VERSION_WITH_CONSUMERS = 3;
   private static final int OLDEST_FORMAT_VERSION = 1;
@@ -50,17 +50,14 @@ public final class ClusterStateCodec {
       Wire.writeList(
           out, state.formerAddresses(), (address, buffer) -> Wire.writeString(buffer, address));
     }
-    if (formatVersion >= FORMAT_VERSION_WITH_HISTORY_NUMBER) {
-      Wire.writeVarLong(out, state.historyNumber());
+    if (formatVersion >= FORMAT_VERSION_WITH_RESTORE_MARK) {
       out.writeBoolean(state.isRestored());
     }
   }
 
   private static int selectFormatVersion(ClusterState state) {
-    if (state.historyNumber() > 0
-        || state.isRestored()
-        || state.featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL) {
-      return FORMAT_VERSION_WITH_HISTORY_NUMBER;
+    if (state.isRestored() || state.featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL) {
+      return FORMAT_VERSION_WITH_RESTORE_MARK;
     }
     return state.formerAddresses().isEmpty()
         ? FORMAT_VERSION
@@ -95,7 +92,7 @@ public final class ClusterStateCodec {
 
   /**
    * Applies the output of {@link #encodeChanges} to a state that has the same node ids, consumers,
-   * feature level, former addresses, history number and restore mark.
+   * feature level, former addresses and restore mark.
    */
   public static ClusterState applyChanges(ClusterState base, long version, ByteBuf in) {
     long tombstoneGeneration = Wire.readVarLong(in);
@@ -125,7 +122,6 @@ public final class ClusterStateCodec {
         base.consumers(),
         base.featureLevel(),
         base.formerAddresses(),
-        base.historyNumber(),
         base.isRestored());
   }
 
@@ -145,11 +141,10 @@ public final class ClusterStateCodec {
 
   public static ClusterState decode(ByteBuf in) {
     int formatVersion = in.readUnsignedByte();
-    if (formatVersion < OLDEST_FORMAT_VERSION
-        || formatVersion > FORMAT_VERSION_WITH_HISTORY_NUMBER) {
+    if (formatVersion < OLDEST_FORMAT_VERSION || formatVersion > FORMAT_VERSION_WITH_RESTORE_MARK) {
       throw new MalformedDataException(
           "Unsupported cluster state format: version=%d supportedVersions=%d-%d"
-              .formatted(formatVersion, OLDEST_FORMAT_VERSION, FORMAT_VERSION_WITH_HISTORY_NUMBER));
+              .formatted(formatVersion, OLDEST_FORMAT_VERSION, FORMAT_VERSION_WITH_RESTORE_MARK));
     }
     UUID clusterId = Wire.readUuid(in);
     long version = Wire.readVarLong(in);
@@ -190,7 +185,6 @@ public final class ClusterStateCodec {
         formatVersion < FORMAT_VERSION_WITH_FORMER_ADDRESSES
             ? List.of()
             : Wire.readList(in, Wire::readString),
-        formatVersion < FORMAT_VERSION_WITH_HISTORY_NUMBER ? 0 : Wire.readVarLong(in),
-        formatVersion >= FORMAT_VERSION_WITH_HISTORY_NUMBER && in.readBoolean());
+        formatVersion >= FORMAT_VERSION_WITH_RESTORE_MARK && in.readBoolean());
   }
 }

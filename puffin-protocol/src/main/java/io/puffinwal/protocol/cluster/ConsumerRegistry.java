@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,13 +97,18 @@ public record ConsumerRegistry(
    * @param stateVersion makes the new ids differ from those of every other reset
    */
   public ConsumerRegistry resetCursors(long stateVersion) {
+    return resetCursors(stateVersion, consumer -> true);
+  }
+
+  /** The same, for the consumers that match {@code filter}. */
+  public ConsumerRegistry resetCursors(long stateVersion, Predicate<ConsumerRegistration> filter) {
     if (!isMigrated) {
       return this;
     }
     List<ConsumerRegistration> newRegistrations = new ArrayList<>();
     List<Long> newDroppedIds = new ArrayList<>(droppedIds);
     for (ConsumerRegistration consumer : registrations) {
-      if (consumer.isExpired()) {
+      if (consumer.isExpired() || !filter.test(consumer)) {
         newRegistrations.add(consumer);
         continue;
       }

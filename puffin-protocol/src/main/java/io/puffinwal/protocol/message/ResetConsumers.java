@@ -4,10 +4,10 @@ import io.puffinwal.protocol.QuorumLogId;
 import java.util.List;
 
 /**
- * R26: the report of a 0.3.1 opener that the cursors of {@code consumerIds} exceed its settled end.
- * It changes nothing, because the statement that lost the records has replaced those ids. Answered
- * by a {@link StoreCursorsResponse} once the voter's state has none of them, and by a retryable
- * failure until then.
+ * R26: an opener's report that the cursors of {@code consumerIds} exceed the end that it has
+ * settled, so their records are lost. The voter verifies that, and gives those consumers new ids.
+ * Idempotent. Answered by a {@link StoreCursorsResponse} once its state has none of the ids, and by
+ * a retryable failure until then.
  *
  * @param id the metadata log that stores the cursors
  */

@@ -20,7 +20,6 @@ class ClusterStateChecksumTest {
             List.of(
                 base,
                 base.withVersion(2),
-                base.startHistory(),
                 base.withIsRestored(true),
                 base.withTombstoneGeneration(2),
                 base.withConsumers(ConsumerRegistry.UNMIGRATED),

@@ -153,8 +153,7 @@ final class MessageGenerator {
             zones,
             nodes,
             generateList(1, generateMembership))
-        .withIsRestored(random.nextBoolean())
-        .withHistoryNumber(random.nextBoolean() ? 0 : generateLong());
+        .withIsRestored(random.nextBoolean());
   }
 
   /** Returns a non-negative value whose encoded length is about uniform. */

@@ -27,16 +27,15 @@ final class DiskTrust {
               unavailable.selectAvailableNodes(partitions.size(), membership),
               request));
     }
-    if (partitions.equals(state.partitions())) {
-      return state;
+    if (!partitions.equals(state.partitions())) {
+      state.nodes().values().forEach(node -> validateStatement(node, request));
     }
-    state.nodes().values().forEach(node -> validateStatement(node, request));
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
     for (int partition = 0; partition < partitions.size(); partition++) {
       protectDisks(nodes, state.getMembership(partition), partitions.get(partition));
     }
-    ClusterState trusted = state.withPartitions(partitions).withNodes(nodes).startHistory();
-    return !state.hasHistoryNumbers() || countConflicts(trusted) < countConflicts(state)
+    ClusterState trusted = state.withPartitions(partitions).withNodes(nodes);
+    return countConflicts(trusted) < countConflicts(state)
         ? trusted.withConsumers(state.consumers().resetCursors(state.version()))
         : trusted;
   }

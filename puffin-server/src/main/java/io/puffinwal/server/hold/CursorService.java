@@ -2,11 +2,9 @@ package io.puffinwal.server.hold;
 
 import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetReleaseLimits;
 import io.puffinwal.protocol.message.Message;
@@ -78,10 +76,7 @@ public final class CursorService {
         request.segmentIds().stream().map(id -> computeLimit(id, entries)).toList());
   }
 
-  /**
-   * A segment's start is the same in every entry that lists it, committed or not. An entry that is
-   * older than a cursor only lowers the limit.
-   */
+  /** A segment's start is the same in every entry that lists it, committed or not. */
   private ReleaseLimits.Limit computeLimit(
       QuorumLogId segmentId, Map<LogName, @Nullable MetadataEntry> entries) {
     ClusterState state = context.cluster().getState();
@@ -98,7 +93,7 @@ public final class CursorService {
     Cursors cursors = metadataLog.getState().cursors();
     long minSequence = Long.MAX_VALUE;
     for (ConsumerRegistration consumer : state.consumers().listByLog(segmentId.name())) {
-      minSequence = Math.min(minSequence, entry.findCommonEnd(cursors.getPosition(consumer.ids())));
+      minSequence = Math.min(minSequence, cursors.getSequence(consumer.ids()));
     }
     for (Segment segment : entry.segments()) {
       if (segment.epoch() == segmentId.epoch() && segment.ordinal() == segmentId.ordinal()) {
@@ -219,11 +214,7 @@ public final class CursorService {
 
     /** A client's cursor creates no replica. A migrated one must not wait for its log's repair. */
     private void storeCursor(QuorumLogId id, StoreCursors.Cursor cursor) {
-      boolean isLevel5 =
-          context.cluster().getState().featureLevel() < Release.RELEASE_040_FEATURE_LEVEL;
-      LogPosition position = cursor.getPosition();
       if (!partition.isServing()
-          || (isLevel5 && position.historyNumber() > 0)
           || partition.getMemberId() != memberId
           || !table.isStateLoaded(id)
           || (!isMigration && table.getState(id).entry().length == 0)) {
@@ -233,10 +224,7 @@ public final class CursorService {
       Cursors previous = table.getState(id).cursors();
       Cursors cursors =
           previous
-              .mergeWith(
-                  isLevel5
-                      ? Cursors.ofLevel5(request.consumerId(), position)
-                      : Cursors.of(request.consumerId(), position))
+              .mergeWith(Cursors.of(request.consumerId(), cursor.sequence(), cursor.epoch()))
               .removeIf(droppedIds::contains, context.cluster().getState().version());
       String limitRefusal =
           cursors.getSizeBytes() > previous.getSizeBytes()

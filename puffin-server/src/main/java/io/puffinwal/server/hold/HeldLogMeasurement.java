@@ -2,7 +2,6 @@ package io.puffinwal.server.hold;
 
 import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
@@ -83,9 +82,7 @@ final class HeldLogMeasurement {
     Arrays.setAll(
         startSequences,
         index ->
-            Math.max(
-                entry.retainedSequence(),
-                findCursorSequence(entry, cursors.getPosition(consumers.get(index).ids()))));
+            Math.max(entry.retainedSequence(), cursors.getSequence(consumers.get(index).ids())));
     MetadataEntries.createArchiveLoader(context, name)
         .loadArchives(
             entry,
@@ -94,13 +91,6 @@ final class HeldLogMeasurement {
               updateMetadata(loaded == null ? entry : loaded);
               measureNextSegment();
             });
-  }
-
-  /** {@code entry} may be older than {@code cursor}, unless it has a later history number. */
-  private static long findCursorSequence(MetadataEntry entry, LogPosition cursor) {
-    return cursor.historyNumber() < entry.getHistoryNumber()
-        ? entry.findCommonEnd(cursor)
-        : cursor.sequence();
   }
 
   private boolean isRequired(Archive archive) {

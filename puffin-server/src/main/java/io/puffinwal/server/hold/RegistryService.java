@@ -28,35 +28,43 @@ import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * R26: executes {@link ChangeConsumer}, {@link AssignConsumer} and {@link StartRestore} requests on
- * the cluster state, and answers {@link ResetConsumers}. Not thread-safe.
+ * R26: executes {@link ChangeConsumer}, {@link AssignConsumer}, {@link StartRestore} and {@link
+ * ResetConsumers} requests on the cluster state. Not thread-safe.
  */
 public final class RegistryService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RegistryService.class);
+
   /** With the largest memberships, the state must still fit in one value of the metadata store. */
   static final int MAX_REGISTRY_BYTES = 128 << 10;
 
-  /** Bounds the requests that wait for the metadata store. */
+  /** Bounds the requests that wait for the metadata store, and those that wait for peers. */
   private static final int MAX_PENDING_COUNT = 256;
 
   private static final Failure OUTDATED =
       Failure.ofUnavailable("the node has another version of the consumer's registration");
 
+  private final NodeContext context;
   private final ClusterStateStore cluster;
   private final RandomGenerator random;
   private final ReplicaTable table;
   private final AdmissionPolicy admission;
   private final Supplier<AccessPolicy> accessPolicy;
   private int pendingCount;
+  private int pendingQueryCount;
 
   public RegistryService(NodeContext context, Supplier<AccessPolicy> accessPolicy) {
+    this.context = context;
     cluster = context.cluster();
     random = context.loop().getRandom();
     table = context.table();
@@ -94,25 +102,82 @@ public final class RegistryService {
   }
 
   private void handleReset(Session session, long requestId, ResetConsumers request) {
-    ClusterState state = cluster.getState();
     Partition partition = table.getPartition(request.id().partition());
-    for (ConsumerRegistration consumer : state.consumers().listByLog(request.id().name())) {
-      if (consumer.ids().stream().anyMatch(request.consumerIds()::contains)) {
-        session.respond(
-            requestId,
-            Failure.ofUnavailable(
-                "the cursor of consumer=%s exceeds the end of log=%s; register the consumer under a new name and drop the old one"
-                    .formatted(consumer.name().name(), request.id().name())));
-        return;
-      }
+    if (!hasRegisteredConsumer(request)) {
+      // The cursor of a dropped consumer does not make an open wait for the metadata store.
+      session.respond(requestId, createResetResponse(partition, request));
+      return;
     }
-    session.respond(
+    if (pendingQueryCount == MAX_PENDING_COUNT) {
+      session.respond(
+          requestId, Failure.ofUnavailable(pendingQueryCount + " resets are being verified"));
+      return;
+    }
+    RequestScope scope = session.openRequest(requestId);
+    if (scope != null) {
+      pendingQueryCount++;
+      new LostCursorQuery(
+              context,
+              request.id().name(),
+              lostIds -> {
+                pendingQueryCount--;
+                if (!scope.isClosed()) {
+                  scope.close();
+                  submitReset(session, requestId, request, lostIds);
+                }
+              })
+          .start();
+    }
+  }
+
+  /** Resets only the consumers of {@code request} that are also in {@code lostIds}. */
+  private void submitReset(
+      Session session, long requestId, ResetConsumers request, List<Long> lostIds) {
+    Partition partition = table.getPartition(request.id().partition());
+    var verified =
+        new ResetConsumers(
+            request.id(), lostIds.stream().filter(request.consumerIds()::contains).toList());
+    if (!hasRegisteredConsumer(verified)) {
+      session.respond(requestId, createResetResponse(partition, request));
+      return;
+    }
+    LOGGER.warn(
+        "Resetting consumers whose cursors exceed the end of a log that has lost records: log={} consumerIds={}",
+        verified.id().name(),
+        verified.consumerIds());
+    submitChange(
+        session,
         requestId,
-        new StoreCursorsResponse(
+        state -> resetConsumers(state, verified),
+        () -> createResetResponse(partition, request));
+  }
+
+  /** The failure is retryable, because only a voter outside the read quorum may have a cursor. */
+  private Message createResetResponse(Partition partition, ResetConsumers request) {
+    return hasRegisteredConsumer(request)
+        ? Failure.ofUnavailable(
+            "the node cannot verify that the consumers' cursors exceed the end of log="
+                + request.id().name())
+        : new StoreCursorsResponse(
             partition.isServing() ? Result.OK : Result.NOT_VOTER,
             partition.getMemberId(),
             partition.getGeneration(),
-            state.version()));
+            cluster.getState().version());
+  }
+
+  private boolean hasRegisteredConsumer(ResetConsumers request) {
+    return !resetConsumers(cluster.getState(), request).equals(cluster.getState());
+  }
+
+  private static ClusterState resetConsumers(ClusterState state, ResetConsumers request) {
+    return state.withConsumers(
+        state
+            .consumers()
+            .resetCursors(
+                state.version(),
+                consumer ->
+                    consumer.holdsLog(request.id().name())
+                        && !Collections.disjoint(consumer.ids(), request.consumerIds())));
   }
 
   private void submitChange(

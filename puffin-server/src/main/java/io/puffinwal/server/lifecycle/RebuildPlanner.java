@@ -366,16 +366,12 @@ final class RebuildPlanner {
               .raiseMinDiskIncarnation(
                   isGivenUp ? version : mergeMinDiskIncarnations(nodeId, version));
         });
-    ClusterState renumbered = latest.withVersion(version);
-    boolean givesUpDisk = !(isProven || nodes.keySet().stream().allMatch(this::isReached));
-    boolean resetsCursors = hasRivalHistories || (givesUpDisk && !latest.hasHistoryNumbers());
-    // R26: a fork that looks lossless may still hide the rollback of all disks of a partition.
-    boolean mayLoseRecords = isForked() || givesUpDisk;
-    return (mayLoseRecords ? renumbered.startHistory() : renumbered)
+    return latest
+        .withVersion(version)
         .withTombstoneGeneration(version)
         .withNodes(nodes)
         .withConsumers(
-            resetsCursors ? latest.consumers().resetCursors(version) : latest.consumers())
+            hasRivalHistories ? latest.consumers().resetCursors(version) : latest.consumers())
         .withPartitions(
             latest.partitions().stream()
                 .map(membership -> createMembership(membership, version / VERSIONS_PER_GENERATION))

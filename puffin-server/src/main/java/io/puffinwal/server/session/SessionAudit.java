@@ -44,6 +44,7 @@ public final class SessionAudit {
   void startRequest(long requestId, Message request) {
     currentRequest = request;
     if (request instanceof ChangeConsumer
+        || request.getType() == MessageType.RESET_CONSUMERS
         || request.getType().getRequiredRight() == MessageType.Right.ADMIN) {
       abandonRequest(requestId);
       pendingChanges.put(requestId, request);

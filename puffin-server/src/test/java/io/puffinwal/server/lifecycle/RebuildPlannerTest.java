@@ -84,19 +84,6 @@ class RebuildPlannerTest {
   }
 
   @Test
-  void startsAHistoryOnlyAfterAForkOrAGivenUpDisk() {
-    StoredClusterState first =
-        StoredClusterState.createFirst(
-            ClusterStates.completeJoins(ClusterStates.createInitial(3, 1, 1), _ -> true));
-    StoredClusterState fork = first.createSuccessor(first.state(), 1);
-    StoredClusterState otherFork = first.createSuccessor(first.state(), 2);
-
-    assertThat(rebuildFromCopies(fork, fork, first).historyNumber()).isZero();
-    assertThat(List.of(rebuildFromCopies(fork, fork, otherFork), rebuildFromCopies(fork, fork)))
-        .allMatch(state -> state.historyNumber() > state.version());
-  }
-
-  @Test
   void refusesRivalJoinsOfAnUnmigratedHistory() {
     ClusterState initial = createInitialState(1).withConsumers(ConsumerRegistry.UNMIGRATED);
     StoredClusterState first = StoredClusterState.createFirst(initial);

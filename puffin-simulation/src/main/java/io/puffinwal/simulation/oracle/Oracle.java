@@ -50,11 +50,9 @@ public final class Oracle {
   private int maxFeatureLevel;
   private int minFeatureLevel = Integer.MAX_VALUE;
 
-  /** One drop per consumer once the cursors may be reset at feature level 5; otherwise null. */
+  /** One drop per consumer while a rebuild's conflict may reset the cursors; otherwise null. */
   private @Nullable List<ConsumerHistory.Call> cursorResets;
 
-  private final Set<Long> registeredConsumerIds = new HashSet<>();
-  private final Set<Long> droppedConsumerIds = new HashSet<>();
   private final Set<Long> expiredConsumerIds = new HashSet<>();
   private long maxHeldBytes = Long.MAX_VALUE;
 
@@ -110,28 +108,10 @@ public final class Oracle {
     maxFeatureLevel = Math.max(maxFeatureLevel, state.featureLevel());
     minFeatureLevel = Math.min(minFeatureLevel, state.featureLevel());
     membershipChecker.checkState(state);
-    observeConsumerIds(state);
     for (ConsumerRegistration consumer : state.consumers().registrations()) {
       if (consumer.isExpired() && expiredConsumerIds.add(consumer.getId())) {
         getConsumer(consumer.name().name(), consumer.name().logPrefix()).checkExpiry(maxHeldBytes);
       }
-    }
-  }
-
-  /** R26: without history numbers, a statement or a rebuild may replace the consumers' ids. */
-  private void observeConsumerIds(ClusterState state) {
-    boolean hasDroppedId = droppedConsumerIds.addAll(state.consumers().droppedIds());
-    boolean hasNewId =
-        registeredConsumerIds.addAll(
-            state.consumers().registrations().stream()
-                .filter(consumer -> !consumer.isExpired())
-                .map(ConsumerRegistration::getId)
-                .toList());
-    if (hasDroppedId
-        && hasNewId
-        && !state.hasHistoryNumbers()
-        && (hasTrustRequest || getRebuiltVersion() > 0)) {
-      startCursorResets();
     }
   }
 
@@ -146,17 +126,13 @@ public final class Oracle {
         Violation.Invariant.MEMBERSHIP,
         "The rebuild of a lossless fork stops partition",
         partition);
-    startCursorResets();
-  }
-
-  private void startCursorResets() {
     if (cursorResets == null) {
       cursorResets =
           new ArrayList<>(listConsumers().stream().map(ConsumerHistory::startDrop).toList());
     }
   }
 
-  /** Returns true from the first possible reset of cursors until {@link #finishCursorResets}. */
+  /** Returns true from a rebuild that stops a partition until {@link #finishCursorResets}. */
   public boolean isResettingCursors() {
     return cursorResets != null;
   }

@@ -150,7 +150,7 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
     List<Long> ids = cluster.getState().consumers().registrations().getFirst().ids();
     assertThat(cluster.listNodes())
         .flatMap(node -> List.copyOf(node.getStore().listLogs()))
-        .map(stored -> stored.getState().cursors().getPosition(ids).sequence())
+        .map(stored -> stored.getState().cursors().getSequence(ids))
         .filteredOn(sequence -> sequence > 0)
         .containsExactly(6L, 6L, 6L);
   }

@@ -124,7 +124,7 @@ abstract class LossFixture extends RebuildFixture {
   void storeCursor(String name, long sequence, long epoch, IntStream zoneIndexes) {
     var request =
         new StoreCursors(
-            0, consumerId, List.of(new StoreCursors.Cursor(LogName.of(name), sequence, epoch, 0)));
+            0, consumerId, List.of(new StoreCursors.Cursor(LogName.of(name), sequence, epoch)));
     zoneIndexes.forEach(
         zoneIndex -> {
           var client = new RawClient(cluster.getNode(getVoterId(zoneIndex)), "");

@@ -11,28 +11,20 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
-import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Release;
-import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetStatus;
-import io.puffinwal.protocol.message.ResetConsumers;
-import io.puffinwal.protocol.message.Result;
-import io.puffinwal.protocol.message.StoreCursorsResponse;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -40,6 +32,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ReadersAfterLossTest extends LossFixture {
   /** The application has read the lost record by a replay, and follows the log from its end. */
   @Test
+  @ExpectedToFail(
+      value = "A tail compares only records that it has delivered",
+      withExceptions = AssertionError.class)
   void tailFailsAfterTheLossOfTheRecordBeforeItsStart() {
     startCluster(1, 1);
     String name = findLog(0);
@@ -55,9 +50,23 @@ class ReadersAfterLossTest extends LossFixture {
     assertThat(tails.getFirst().end.exceptionNow()).hasMessageContaining("has lost");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void standbyFailsAfterTheLossOfTheRecordBeforeItsStart(boolean isQueryDelayed) {
+  @Test
+  @ExpectedToFail(
+      value = "A standby compares only records that it has delivered",
+      withExceptions = AssertionError.class)
+  void standbyFailsAfterTheLossOfTheRecordBeforeItsStart() {
+    assertStandbyAtTheEndFails(/* isQueryDelayed= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A standby compares only records that it has delivered",
+      withExceptions = AssertionError.class)
+  void standbyWithADelayedQueryFailsAfterTheLossOfTheRecordBeforeItsStart() {
+    assertStandbyAtTheEndFails(/* isQueryDelayed= */ true);
+  }
+
+  private void assertStandbyAtTheEndFails(boolean isQueryDelayed) {
     startCluster(1, 1);
     String name = findLog(0);
     openConsumer(name).close();
@@ -76,9 +85,9 @@ class ReadersAfterLossTest extends LossFixture {
     assertTakeoverFails(standbys.getFirst(), isDropping);
   }
 
-  /** Both histories grant epoch 2 under history number 0. */
+  /** Both histories grant epoch 2. */
   @Test
-  void standbyFailsIfAnotherOpenerHasItsEpochAndHistoryNumber() {
+  void standbyFailsIfAnotherOpenerHasItsEpoch() {
     startCluster(1, 1);
     String name = findLog(0);
     var isDropping = new AtomicBoolean();
@@ -99,6 +108,9 @@ class ReadersAfterLossTest extends LossFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "An instance does not compare its records with a deletion",
+      withExceptions = AssertionError.class)
   void runningConsumerFailsIfItsLogIsDeletedAfterTheLoss() {
     startCluster(1, 1);
     String name = findLog(0);
@@ -121,9 +133,6 @@ class ReadersAfterLossTest extends LossFixture {
 
   /** The commit of the lost record arrives after the statement. */
   @Test
-  @ExpectedToFail(
-      value = "Only a record of the new history number supersedes the lost cursor",
-      withExceptions = CompletionException.class)
   void deletionSucceedsOnceTheConsumerHasCommittedAllSurvivingRecords() {
     startCluster(1, 1);
     String name = findLog(0);
@@ -207,49 +216,6 @@ class ReadersAfterLossTest extends LossFixture {
     assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
   }
 
-  @ParameterizedTest
-  @CsvSource({"5, true", "6, false"})
-  void rebuildThatGivesUpADiskResetsCursorsOnlyAtLevel5(int featureLevel, boolean isReset) {
-    startCluster(1, 1);
-    cluster.changeState(state -> state.withFeatureLevel(featureLevel));
-    String name = findLog(0);
-    commitAllPages(name);
-    cluster.runFor(SETTLING_DURATION);
-    long oldId = cluster.getState().consumers().listByName("warehouse").getFirst().getId();
-    killNodes(nodeIds);
-    cluster.machines.replaceMetadata(Map.of());
-    startNodes(List.of("b0", "c0"));
-
-    rebuildMetadata(true);
-
-    assertThat(cluster.getState().consumers().listByName("warehouse")).hasSize(1);
-    assertThat(cluster.getState().consumers().droppedIds().contains(oldId)).isEqualTo(isReset);
-  }
-
-  /** An opener of release 0.3.1 sends this request, and returns its writer after a quorum's OK. */
-  @Test
-  void resetRequestSucceedsOnlyForAReplacedConsumerId() {
-    String name = loseCommittedRecordAtLevel5();
-    long newId = cluster.getState().consumers().listByName("warehouse").getFirst().getId();
-    var logId = cluster.getState().getMetadataLogId(LogName.of(name));
-    var client = new RawClient(cluster.getNode(getVoterId(0)), "", Release.MIN_FEATURE_LEVEL);
-
-    client.sendRequest(2, new ResetConsumers(logId, List.of(consumerId)));
-    cluster.runFor(SETTLING_DURATION);
-    assertThat(client.getLastResponse())
-        .isInstanceOfSatisfying(
-            StoreCursorsResponse.class,
-            response -> assertThat(response.result()).isEqualTo(Result.OK));
-
-    client.sendRequest(3, new ResetConsumers(logId, List.of(newId)));
-    cluster.runFor(SETTLING_DURATION);
-    assertThat(client.getLastResponse())
-        .isInstanceOfSatisfying(
-            Failure.class,
-            failure -> assertThat(failure.description()).contains("consumer=warehouse"));
-    assertThat(cluster.getState().consumers().findById(newId)).isNotNull();
-  }
-
   /** Returns a log whose consumer has committed record 1, which partition 1 has lost. */
   private String loseCommittedRecordAtLevel5() {
     startCluster(1, 2);
@@ -266,7 +232,6 @@ class ReadersAfterLossTest extends LossFixture {
     return name;
   }
 
-  /** No statement is needed, so the history number stays 0. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void consumerSkipsNoReplacementAfterAnUnnoticedRollback(int openCount) {
@@ -293,21 +258,6 @@ class ReadersAfterLossTest extends LossFixture {
     }
 
     assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement-0");
-  }
-
-  /** The page stands for one that another cluster has delivered, before an export and an import. */
-  @Test
-  void pageWithAnUnknownHistoryNumberBlocksNoLaterCommit() {
-    startCluster(1, 1);
-    String name = findLog(0);
-    LogConsumer consumer = openConsumer(name);
-    var page = new LogPage(name, List.of(new LogRecord(0, 1, new byte[0], 0, 1000)));
-    waitForResult(consumer.commitPages(List.of(page)).handle((_, _) -> true));
-    openAndAppend(name, "second");
-
-    commitAllPages(name);
-
-    assertThat(listPayloads(pollPages(openConsumer(name)))).isEmpty();
   }
 
   private void commitAllPages(String name) {

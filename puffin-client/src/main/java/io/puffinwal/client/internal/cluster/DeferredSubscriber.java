@@ -5,9 +5,6 @@ import java.util.concurrent.Flow;
 
 /** A subscriber that queues its pages, so that they still count as read-ahead after delivery. */
 public interface DeferredSubscriber<T> extends Flow.Subscriber<T> {
-  /** Returns the subscriber that receives the queued pages. */
-  Flow.Subscriber<? super T> getTarget();
-
   /**
    * Like {@link #onNext}. Runs {@code onDequeued}, on any thread, when the page leaves the queue.
    */

@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.cluster;
 
 import io.puffinwal.runtime.rpc.NodeChannel;
+import java.util.BitSet;
 
 /** Receives the periodic and cluster-wide events of a {@link ClusterView}. */
 public interface Watcher {
@@ -10,8 +11,8 @@ public interface Watcher {
   /** Called after the cluster state and all routes have been replaced. */
   default void handleStateChange() {}
 
-  /** R26: called before {@link #handleStateChange} if the new state has another history number. */
-  default void handleHistoryChange() {}
+  /** R22: called before {@link #handleStateChange} if {@code partitions} may have lost state. */
+  default void handleGivenUpDisk(BitSet partitions) {}
 
   /** Called after {@code channel} has connected again; earlier messages to it may be lost. */
   default void handleReconnect(NodeChannel channel) {}

@@ -20,9 +20,7 @@ import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.reader.BatchAssembler;
 import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.client.internal.reader.ReadService;
-import io.puffinwal.client.internal.reader.RecordPositions;
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
@@ -268,56 +266,31 @@ final class ConsumerHandle
         };
     for (LogPage page : pages) {
       long sequence = page.getEndSequence();
-      Consumer<CursorWriter.Advance> onAdvance =
-          advance -> advances.add(applyRecordPosition(advance, page));
-      CursorWriter.Advance advance = follower.findAdvance(page.logName(), sequence);
-      if (advance != null) {
-        onAdvance.accept(advance);
-        continue;
+      CursorWriter.LogCursor cursor = follower.findCursor(page.logName(), sequence);
+      if (cursor == null) {
+        LogName log;
+        try {
+          log = LogName.of(page.logName());
+        } catch (IllegalArgumentException e) {
+          onInvalid.accept(e);
+          return;
+        }
+        cursor = new CursorWriter.LogCursor(log);
+        countdown.addStep();
+        validateSequence(log, sequence, countdown::finishStep, onInvalid);
       }
-      LogName log;
-      try {
-        log = LogName.of(page.logName());
-      } catch (IllegalArgumentException e) {
-        onInvalid.accept(e);
-        return;
-      }
-      countdown.addStep();
-      findPosition(
-          log,
-          sequence,
-          position -> {
-            onAdvance.accept(new CursorWriter.Advance(new CursorWriter.LogCursor(log), position));
-            countdown.finishStep();
-          },
-          onInvalid);
+      advances.add(
+          new CursorWriter.Advance(
+              cursor, sequence, follower.findDeliveredEpoch(page.logName(), sequence - 1)));
     }
     countdown.finishStep();
   }
 
   /**
-   * R26: the records of an earlier instance may be lost, and must not commit their replacements. A
-   * page that the application has constructed stands for the log's present records. So does one
-   * with an unknown history number, whose cursor no later commit might supersede. If this client's
-   * state merely lags, the next boundary limits that cursor.
-   */
-  private CursorWriter.Advance applyRecordPosition(CursorWriter.Advance advance, LogPage page) {
-    LogPosition position = RecordPositions.getEndPosition(page.records());
-    return position.historyNumber() < 0
-            || position.historyNumber() > cluster.getState().historyNumber()
-            || position.epoch() < 0
-        ? advance
-        : new CursorWriter.Advance(advance.cursor(), position);
-  }
-
-  /**
    * A page may come from another instance, but a cursor beyond the log's end would skip records.
    */
-  private void findPosition(
-      LogName log,
-      long sequence,
-      Consumer<LogPosition> onPosition,
-      Consumer<RuntimeException> onInvalid) {
+  private void validateSequence(
+      LogName log, long sequence, Runnable onValid, Consumer<RuntimeException> onInvalid) {
     reads.queryLog(
         scope,
         log,
@@ -329,7 +302,7 @@ final class ConsumerHandle
                     "Page ends after its log: logName=%s endSequence=%d logEndSequence=%d"
                         .formatted(log, sequence, view.endSequence())));
           } else {
-            onPosition.accept(view.entry().findPosition(sequence));
+            onValid.run();
           }
         });
   }

@@ -15,7 +15,6 @@ import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.protocol.ConsumerSlots;
 import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
@@ -24,7 +23,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +45,8 @@ final class FollowedLog {
   private final @Nullable ChangeReporter changes;
 
   private @Nullable LogTail tail;
-  private LogPosition startPosition = LogPosition.START;
+  private Cursors.Cursor storedCursor = Cursors.Cursor.NONE;
+  private long startSequence;
   private boolean hasFailed;
 
   /** Whether the metadata log may have changed since its last read started. */
@@ -100,10 +99,14 @@ final class FollowedLog {
     return scope.isEnded();
   }
 
-  /** Returns the advance to {@code sequence}, or null unless the tail has reached it. */
-  CursorWriter.@Nullable Advance findAdvance(long sequence) {
-    LogPosition position = tail == null ? null : tail.findPosition(sequence);
-    return position == null ? null : new CursorWriter.Advance(cursor, position);
+  /** Returns the cursor if the records below {@code sequence} were read. */
+  CursorWriter.@Nullable LogCursor findCursor(long sequence) {
+    return sequence <= getResumeSequence() ? cursor : null;
+  }
+
+  /** Returns 0 unless {@code sequence} was delivered in the latest delivered epoch. */
+  long findDeliveredEpoch(long sequence) {
+    return tail == null ? 0 : tail.findDeliveredEpoch(sequence);
   }
 
   void handleChange() {
@@ -114,8 +117,8 @@ final class FollowedLog {
     }
   }
 
-  private LogPosition getDeliveredPosition() {
-    return tail == null ? LogPosition.START : tail.getDeliveredPosition();
+  private long getResumeSequence() {
+    return Math.max(startSequence, getNextSequence());
   }
 
   void cancelTail() {
@@ -159,9 +162,6 @@ final class FollowedLog {
   }
 
   private void handleDeletion(MetadataEntry entry, boolean isProven) {
-    if (failIfDeliveryIsLost(entry)) {
-      return;
-    }
     if (hasChanged) {
       readMetadataLog();
     } else if (tail == null || isProven) {
@@ -184,57 +184,27 @@ final class FollowedLog {
     if (changes != null) {
       changes.setKnownEntry(new KnownEntry(entry, commit));
     }
-    if (cursors.getPosition(List.of(context.consumer().getId())).sequence() > 0) {
+    if (cursors.getSequence(List.of(context.consumer().getId())) > 0) {
       cursor.markStored();
     }
-    // An import's first sequence is not final until an entry has committed.
-    boolean isStartUnproven =
-        commit.end() == 0
-            && streamPositions(cursors).allMatch(at -> at.sequence() < entry.retainedSequence());
-    // Only an entry that is read after a cursor proves that the cursor's records are lost.
-    if (isStartUnproven || !streamPositions(cursors).allMatch(entry::containsPosition)) {
+    startSequence = Math.max(getResumeSequence(), cursors.getSequence(context.consumer().ids()));
+    storedCursor = cursors.getCursor(context.consumer().ids());
+    long removalVersion = cursors.getRemovalVersion();
+    if (commit.end() == 0 && entry.retainedSequence() > startSequence) {
+      // An import's first sequence is not final until an entry has committed.
       context
           .reads()
-          .queryLog(scope, name, LogQuery.Goal.ENTRY, view -> findStart(view.entry(), cursors));
+          .queryLog(
+              scope, name, LogQuery.Goal.ENTRY, view -> skipReleased(view.entry(), removalVersion));
     } else {
-      findStart(entry, cursors);
+      skipReleased(entry, removalVersion);
     }
   }
 
-  /** Returns the positions below which this instance need not deliver a record. */
-  private Stream<LogPosition> streamPositions(Cursors cursors) {
-    return Stream.of(
-        getDeliveredPosition(), startPosition, cursors.getPosition(context.consumer().ids()));
-  }
-
-  /**
-   * R26: an instance that has delivered a lost record cannot move back, because a commit by
-   * sequence could then mean that record or its replacement.
-   */
-  private boolean failIfDeliveryIsLost(MetadataEntry entry) {
-    LogPosition delivered = getDeliveredPosition();
-    if (entry.containsPosition(delivered)) {
-      return false;
-    }
-    scope.fail(
-        new ClosedException(
-            "Consumer stopped, because its log has lost a delivered record: logName=%s sequence=%d epoch=%d. Open it again, to receive the records that replace the lost ones."
-                .formatted(logName, delivered.sequence() - 1, delivered.epoch())));
-    return true;
-  }
-
-  /** R26: a cursor that counts lost records moves back. */
-  private void findStart(MetadataEntry entry, Cursors cursors) {
-    if (failIfDeliveryIsLost(entry)) {
-      return;
-    }
-    startPosition =
-        streamPositions(cursors).map(entry::rewindPosition).reduce(LogPosition::max).orElseThrow();
-    LongConsumer onStored = stored -> skipTo(entry, stored, cursors.getRemovalVersion());
+  private void skipReleased(MetadataEntry entry, long removalVersion) {
+    LongConsumer onStored = stored -> skipTo(entry, stored, removalVersion);
     if (hasFailed) {
-      context
-          .cursorReader()
-          .findStoredSequence(scope, name, entry, startPosition.sequence(), onStored);
+      context.cursorReader().findStoredSequence(scope, name, entry, startSequence, onStored);
     } else {
       onStored.accept(entry.retainedSequence());
     }
@@ -245,11 +215,8 @@ final class FollowedLog {
    * then fail, and neither skip nor repeat a record.
    */
   private void skipTo(MetadataEntry entry, long storedSequence, long removalVersion) {
-    boolean skipsRecords = storedSequence > startPosition.sequence();
-    if (skipsRecords) {
-      startPosition = entry.findPosition(storedSequence);
-    }
-    if (skipsRecords || removalVersion > 0) {
+    if (storedSequence > startSequence || removalVersion > 0) {
+      startSequence = Math.max(startSequence, storedSequence);
       context.registration().confirmRegistration(removalVersion, () -> startTail(entry));
     } else {
       startTail(entry);
@@ -261,18 +228,18 @@ final class FollowedLog {
       return;
     }
     if (changes != null && !entry.isDeleted()) {
-      changes.reportCreation(entry, startPosition.sequence());
+      changes.reportCreation(entry, startSequence);
     }
-    long sequence = startPosition.sequence();
+    long sequence = startSequence;
     var newTail =
         new LogTail(
             logName,
             ConsumerSlots.computeSlot(name),
-            entry,
-            startPosition,
-            getDeliveredPosition(),
+            sequence,
+            storedCursor,
+            tail,
             context.buffer(),
-            /* endsAtCreation= */ changes != null,
+            changes == null ? null : entry.creation(),
             cause -> context.dispatcher().tryExecute(() -> handleTailEnd(cause)));
     tail = newTail;
     // One task per tail lets the earlier ones start, so that the client adds reader threads.
@@ -287,7 +254,7 @@ final class FollowedLog {
         || cause instanceof TruncatedException
         || cause instanceof LogNotFoundException) {
       hasFailed = true;
-      if (getDeliveredPosition().sequence() > startPosition.sequence()) {
+      if (getResumeSequence() > startSequence) {
         backoff.resetDelay();
       }
       backoff.scheduleRetry(context.cluster().getLoop(), this::readMetadataLog);

@@ -83,10 +83,19 @@ final class PrefixFollower implements PartitionWatch.Listener {
             () -> assignment.logs.forEach(log -> logByName.remove(log.getLogName(), log)));
   }
 
-  /** Returns the advance to {@code sequence}, or null unless the log's tail has reached it. */
-  CursorWriter.@Nullable Advance findAdvance(String logName, long sequence) {
+  /** Returns the cursor of {@code logName} if its records below {@code sequence} were read. */
+  CursorWriter.@Nullable LogCursor findCursor(String logName, long sequence) {
     FollowedLog followed = logByName.get(logName);
-    return followed == null ? null : followed.findAdvance(sequence);
+    return followed == null ? null : followed.findCursor(sequence);
+  }
+
+  /**
+   * Returns the epoch of a record that this instance has delivered, or 0 if it is unknown. A
+   * committed page's own epoch is no evidence, because an application can construct it.
+   */
+  long findDeliveredEpoch(String logName, long sequence) {
+    FollowedLog followed = logByName.get(logName);
+    return followed == null ? 0 : followed.findDeliveredEpoch(sequence);
   }
 
   /** Returns the assigned slots whose logs, also the deleted ones, have all been listed. */

@@ -6,6 +6,7 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,9 +58,9 @@ final class ProgressTracker implements Watcher {
     }
   }
 
-  /** R26: an observed state may be lost, and the stream would then never reach it. */
+  /** R22: an observed state may be lost, and the stream would then never reach it. */
   @Override
-  public void handleHistoryChange() {
+  public void handleGivenUpDisk(BitSet partitions) {
     markBySlot.values().forEach(ProgressMark::abandon);
     for (int slot : follower.listStartedSlots()) {
       follower.listLogs(slot).forEach(log -> log.getChanges().setKnownEntry(null));

@@ -11,7 +11,6 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.writer.PendingRelease;
-import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -112,7 +111,7 @@ public final class Standby implements LogStandby {
             .handle((writer, failure) -> true)
             .thenCompose(stopped -> tailEnd)
             .thenCompose(ended -> open)
-            .thenCompose(writer -> replayRemainder(writer, pendingRelease.getOpenedEntry()));
+            .thenCompose(this::replayRemainder);
     return WriterFutures.forwardWriter(
         takeover.whenComplete(
             (writer, failure) -> {
@@ -128,9 +127,7 @@ public final class Standby implements LogStandby {
     abort.complete(true);
   }
 
-  private CompletableFuture<LogWriter> replayRemainder(LogWriter writer, MetadataEntry entry) {
-    // R26: the open may have stopped the tail before that has noticed the loss.
-    tail.checkLoss(entry);
+  private CompletableFuture<LogWriter> replayRemainder(LogWriter writer) {
     long settledEnd = writer.getSettledEndSequence();
     if (nextSequence == settledEnd) {
       return CompletableFuture.completedFuture(writer);

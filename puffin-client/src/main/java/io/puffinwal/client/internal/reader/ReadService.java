@@ -40,6 +40,7 @@ import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -88,9 +89,10 @@ public final class ReadService {
     cluster.addWatcher(subscriptions);
     cluster.addWatcher(
         new Watcher() {
+          // The next entry reuses a lost one's position, so no subscription would receive it.
           @Override
-          public void handleHistoryChange() {
-            List.copyOf(streams).forEach(RecordStream::restartTail);
+          public void handleGivenUpDisk(BitSet partitions) {
+            List.copyOf(streams).forEach(stream -> stream.restartIfInPartitions(partitions));
           }
         });
   }
@@ -464,10 +466,7 @@ public final class ReadService {
     return new PageFetcher(cluster, scheduler, scope, request, requester, onRecords, onDiscarded);
   }
 
-  /** {@code entry} must not precede the epoch of {@code segment}. */
-  public List<LogRecord> convertRecords(
-      LogName name, MetadataEntry entry, Segment segment, RecordBatch batch) {
-    long historyNumber = entry.findHistoryNumber(segment.startSequence());
+  public List<LogRecord> convertRecords(LogName name, Segment segment, RecordBatch batch) {
     List<LogRecord> records = new ArrayList<>(batch.count());
     batch.copyRecords(
         segment.getId(name).getTimestampBytes(),
@@ -478,7 +477,6 @@ public final class ReadService {
                     segment.epoch(),
                     payload,
                     timestampMillis,
-                    historyNumber,
                     batchIndex,
                     batchSize)));
     cluster.getCounters().add(Counters.Name.READ_RECORDS, records.size());
@@ -560,7 +558,7 @@ public final class ReadService {
                       page,
                       request,
                       scheduler.getInFlightBytes().createRequester(),
-                      batch -> onRecords.accept(convertRecords(name, view.entry(), segment, batch)),
+                      batch -> onRecords.accept(convertRecords(name, segment, batch)),
                       retry)
                   .startRead();
             }

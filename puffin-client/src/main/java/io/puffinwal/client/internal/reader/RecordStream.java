@@ -12,13 +12,13 @@ import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.DeferredSubscriber;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.runtime.AsyncSemaphore.Permit;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
@@ -68,11 +68,10 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
    */
   private boolean isStalled;
 
-  /** R26: the position after the last received record, or else at the first sequence. */
-  private volatile LogPosition position;
+  /** Tracks every stream, but ends only a tail that has restarted. A consumer has its own. */
+  private LostRecordDetector lossDetector = new LostRecordDetector();
 
-  /** The entry of the greatest epoch since the last restart. A view may return to an older one. */
-  private volatile MetadataEntry latestEntry = MetadataEntry.NONE;
+  private boolean hasRestarted;
 
   RecordStream(
       CallDispatcher dispatcher,
@@ -89,17 +88,10 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     this.subscriber = subscriber;
     retainedSubscriber = subscriber instanceof RetainedSubscriber retained ? retained : null;
     nextSequence = startSequence;
-    position =
-        retainedSubscriber == null ? LogPosition.START : retainedSubscriber.getStartPosition();
     prefetcher =
         new PagePrefetcher(
             service, name, this, isTailing ? SchedulingGroup.TAIL : SchedulingGroup.BULK);
     follower = isTailing ? new TailFollower(service, name, scope, this) : null;
-    Flow.Subscriber<?> target =
-        subscriber instanceof DeferredSubscriber<?> deferred ? deferred.getTarget() : subscriber;
-    if (target instanceof LossCheckingSubscriber checking) {
-      checking.setLossCheck(this::checkLoss);
-    }
   }
 
   @Override
@@ -203,10 +195,6 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     return nextSequence;
   }
 
-  MetadataEntry getLatestEntry() {
-    return latestEntry;
-  }
-
   /** Returns the latest view. Valid once the first query has returned. */
   LogView getView() {
     return requireNonNull(view);
@@ -230,11 +218,13 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   }
 
   /**
-   * R26: discards a tail's view, whose entry may be lost. The next entry would then reuse its
-   * position, and no node would push it. A consumer starts another stream instead.
+   * Discards a tail's view if its metadata log is in {@code partitions}, because they may have lost
+   * the view's entry. A consumer starts another stream, and any other tail queries the log again.
    */
-  void restartTail() {
-    if (follower == null || scope.isEnded()) {
+  void restartIfInPartitions(BitSet partitions) {
+    if (follower == null
+        || scope.isEnded()
+        || !partitions.get(service.getCluster().getState().getMetadataLogId(name).partition())) {
       return;
     }
     if (retainedSubscriber != null) {
@@ -244,6 +234,8 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     stopRequests();
     follower = new TailFollower(service, name, scope, this);
     view = null;
+    lossDetector = lossDetector.copyForRestart();
+    hasRestarted = true;
     refreshView();
   }
 
@@ -344,7 +336,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     isStalled = false;
     nextSequence += records.size();
     if (!records.isEmpty()) {
-      position = RecordPositions.getEndPosition(records);
+      lossDetector.setLastRecord(records.get(records.size() - 1));
     }
     List<LogRecord> page = assembler.addRecords(records);
     // R30: a batch is committed as a unit, so the rest of it exists even beyond the requested
@@ -428,54 +420,24 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     }
   }
 
-  /** R26: the stream would otherwise skip the records that replace the lost ones. */
+  /** A tail would otherwise skip the records that replace the lost ones. */
   private boolean failIfRecordIsLost(LogView newView) {
-    MetadataEntry entry = newView.entry();
-    if (view != null && entry.epoch() < latestEntry.epoch()) {
-      return false;
+    PuffinException failure =
+        retainedSubscriber == null
+            ? findLossFailure(newView)
+            : retainedSubscriber.findLossFailure(newView.entry());
+    if (failure != null) {
+      fail(failure);
     }
-    if (isRecordLost(entry)) {
-      // A consumer decides itself whether it fails, when it starts the next stream.
-      fail(
-          retainedSubscriber != null
-              ? new UnavailableException("The log has lost records: logName=" + name)
-              : createLossFailure());
-      return true;
-    }
-    latestEntry = entry;
-    // The application's state includes the records before the first sequence, which can be lost
-    // too.
-    if (position.sequence() < nextSequence
-        && nextSequence <= newView.endSequence()
-        && entry.findEpoch(nextSequence - 1) != LogPosition.UNKNOWN_EPOCH) {
-      position = entry.findPosition(nextSequence);
-    }
-    if (retainedSubscriber != null) {
-      retainedSubscriber.handleEntry(entry);
-    }
-    return false;
+    return failure != null;
   }
 
-  /** Thread-safe. An entry of the position's own history number may merely be older. */
-  private void checkLoss(MetadataEntry entry) {
-    if (position.historyNumber() < entry.getHistoryNumber() && isRecordLost(entry)) {
-      throw createLossFailure();
-    }
-  }
-
-  /**
-   * The histories of a fork can grant one epoch under the same number. Consumers are then reset.
-   */
-  private boolean isRecordLost(MetadataEntry entry) {
-    LogPosition current = position;
-    return !entry.containsPosition(current)
-        || entry.hasOtherOpening(latestEntry, current.sequence() - 1);
-  }
-
-  private ClosedException createLossFailure() {
-    return new ClosedException(
-        "Read stopped, because its log has lost a delivered record or the one before the read's start: logName=%s sequence=%d epoch=%d. Replay the log to rebuild the state."
-            .formatted(name, position.sequence() - 1, position.epoch()));
+  private @Nullable PuffinException findLossFailure(LogView newView) {
+    return lossDetector.detectLoss(newView.entry()) && hasRestarted && !newView.isDeleted()
+        ? new ClosedException(
+            "Tail stopped, because its log has lost a delivered record and assigns its sequence again: logName=%s sequence=%d epoch=%d. Replay the log to rebuild the state."
+                .formatted(name, lossDetector.getLastSequence(), lossDetector.getLastEpoch()))
+        : null;
   }
 
   private void handleQueryResult(LogView result) {

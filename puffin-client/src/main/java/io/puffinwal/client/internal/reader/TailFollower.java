@@ -337,8 +337,7 @@ final class TailFollower {
         return;
       }
       usedCreditBytes += records.getSizeBytes();
-      stream.addRecords(
-          service.convertRecords(name, stream.getLatestEntry(), segment, records), charge);
+      stream.addRecords(service.convertRecords(name, segment, records), charge);
       if (rotationState == RotationState.OVERDUE) {
         rotateVoter();
       }

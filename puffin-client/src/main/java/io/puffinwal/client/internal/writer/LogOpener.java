@@ -2,11 +2,11 @@ package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.PuffinException;
-import io.puffinwal.client.UnavailableException;
 import io.puffinwal.client.internal.clock.ClockQuery;
 import io.puffinwal.client.internal.clock.ClockReading;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.consumer.ConsumerReset;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.StatusCall;
@@ -127,9 +127,6 @@ final class LogOpener {
 
     private long continuityLossCount;
 
-    /** R26: that of the cluster state by which the grants were counted. */
-    private long historyNumber;
-
     Attempt(long epoch) {
       super(
           LogOpener.this.cluster,
@@ -161,7 +158,6 @@ final class LogOpener {
       }
       if (promise <= epoch && isQuorum(votes, vote -> vote.result() == Result.OK)) {
         continuityLossCount = cluster.getContinuity().getLossCount();
-        historyNumber = cluster.getState().historyNumber();
         votes.removeIf(vote -> vote.result() != Result.OK);
         grants = votes;
         tombstoneGeneration = StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes);
@@ -300,36 +296,16 @@ final class LogOpener {
       tail.settleTail(
           previous,
           tombstoneGeneration,
-          end -> {
-            if (historyNumber != cluster.getState().historyNumber()) {
-              handleHistoryChange();
-              return;
-            }
-            new EntryCompactor(
-                    cluster,
-                    scope,
-                    metadataLogId,
-                    tombstoneGeneration,
-                    cleaner,
-                    createFirstEntry(previous, cleaner, end, opening),
-                    compacted -> commitEntry(compacted, donor.position().end() + 1))
-                .start();
-          });
-    }
-
-    /**
-     * R26: the end may follow a loss, and so needs the new number. But the grants may be lost too,
-     * and another opener may then have this epoch under that number.
-     */
-    private void handleHistoryChange() {
-      if (canRetryAbove(epoch)) {
-        restartAtEpoch(epoch + 1);
-      } else {
-        scope.fail(
-            new UnavailableException(
-                "An operator has given up a disk during the open: logName=%s epoch=%d. Open the log with a greater epoch."
-                    .formatted(metadataLogId.name(), epoch)));
-      }
+          end ->
+              new EntryCompactor(
+                      cluster,
+                      scope,
+                      metadataLogId,
+                      tombstoneGeneration,
+                      cleaner,
+                      createFirstEntry(previous, cleaner, end, opening),
+                      compacted -> commitEntry(compacted, donor.position().end() + 1))
+                  .start());
     }
 
     /** Closes the open segment of {@code previous} at {@code end}, and adds this epoch's. */
@@ -346,7 +322,6 @@ final class LogOpener {
               .raiseTimestamp(segment == null ? 0 : tail.getMaxTimestampMillis())
               .startEpoch(
                   epoch, ownerId, startSequence + end.end(), end.epoch(), partition, opening)
-              .startHistory(historyNumber, previous)
               .expireOutcomes(
                   Instant.ofEpochMilli(opening.timeMillis()),
                   cluster.getSettings().outcomeRetention());
@@ -370,7 +345,13 @@ final class LogOpener {
           getGrantedCommit(),
           () -> {
             finish();
-            finishOpen(entry, position);
+            ConsumerReset.resetLostCursors(
+                cluster,
+                scope,
+                metadataLogId,
+                grants,
+                entry.epochStartSequence(),
+                () -> finishOpen(entry, position));
           },
           (reservationGrants, reservedEnd) -> repeatEntry(entry, reservationGrants, reservedEnd));
     }

@@ -231,7 +231,7 @@ final class MetadataLogWriter {
         .orElse(null);
   }
 
-  /** R26: returns the cause that stops this owner if nodes have lost what it has committed. */
+  /** R22: returns the cause that stops this owner if nodes have lost what it has committed. */
   ClosedException createLossFailure() {
     return new ClosedException(
         "Writer stopped, because its log has lost acknowledged writes: logName=%s epoch=%d. Open and replay the log to rebuild the state."
@@ -262,7 +262,7 @@ final class MetadataLogWriter {
   /**
    * R25: the next entry includes every entry of this process, but none of a clone (R29). Returns
    * false after failing the scope if the donor has one of those, or lacks the committed entry
-   * (R26).
+   * (R22).
    */
   private boolean checkDonor(List<Vote<StatusResponse>> grants) {
     ReplicaState donor = StatusCall.selectDonor(grants);

@@ -29,6 +29,7 @@ import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -303,6 +304,12 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     appender.suspend(this::recoverIfNeeded);
     context.rollingScopes().remove(scope);
     recoverIfNeeded();
+  }
+
+  void suspendIfInPartitions(BitSet partitions) {
+    if (partitions.get(appender.getPartition()) || partitions.get(metadataLogId.partition())) {
+      suspend();
+    }
   }
 
   private void recoverIfNeeded() {

@@ -21,6 +21,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.SchedulingGroup;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -122,9 +123,6 @@ public final class WriteService implements Watcher {
     Consumer<OpenedLog> onOpened =
         opened -> {
           operation.end();
-          if (release != null) {
-            release.setOpenedEntry(opened.entry());
-          }
           OwnedLog log = new OwnedLog(context, opened, this::removeLog);
           dispatcher.registerCall(log);
           logs.add(log);
@@ -175,10 +173,10 @@ public final class WriteService implements Watcher {
     List.copyOf(logs).forEach(OwnedLog::suspend);
   }
 
-  /** R26: the recovery of each writer finds out whether its entry and its records still exist. */
+  /** R22: the recovery of each writer finds out whether its entry and its records still exist. */
   @Override
-  public void handleHistoryChange() {
-    List.copyOf(logs).forEach(OwnedLog::suspend);
+  public void handleGivenUpDisk(BitSet partitions) {
+    List.copyOf(logs).forEach(log -> log.suspendIfInPartitions(partitions));
   }
 
   /** Idle writers learn of a successor when they renew their leases, or else from this check. */

@@ -266,11 +266,7 @@ final class WriterRecovery {
             lease.checkFencing();
             backoff.scheduleRetry(cluster.getLoop(), compareRest);
           } else if (commitEqualBatches(
-              assembler.addRecords(
-                  context
-                      .reads()
-                      .convertRecords(
-                          id.name(), metadataLog.getCommittedEntry(), segment, batch)))) {
+              assembler.addRecords(context.reads().convertRecords(id.name(), segment, batch)))) {
             compareRest.run();
           } else {
             onClone.run();

@@ -1,0 +1,52 @@
+package io.puffinwal.client.internal.cluster;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import java.util.BitSet;
+
+/** R22: recognizes from two cluster states that an operator has given up a disk. */
+final class GivenUpDisks {
+  private GivenUpDisks() {}
+
+  /** Returns the partitions that may have lost state. Any versions may lie between the states. */
+  static BitSet selectAffectedPartitions(ClusterState previous, ClusterState current) {
+    boolean hasNewGivenUpDisk =
+        previous.nodes().values().stream()
+            .anyMatch(
+                node ->
+                    current.nodes().getOrDefault(node.id(), node).minDiskIncarnation()
+                        > node.minDiskIncarnation());
+    BitSet partitions = new BitSet();
+    if (hasNewGivenUpDisk) {
+      partitions.set(0, current.partitions().size());
+      return partitions;
+    }
+    for (int partition : current.findChangedPartitions(previous).stream().toArray()) {
+      Membership before = previous.getMembership(partition);
+      Membership after = current.getMembership(partition);
+      partitions.set(
+          partition,
+          after.generation() != before.generation()
+              && hasLostGivenUpSource(before, after, current));
+    }
+    return partitions;
+  }
+
+  /** A further {@code trust-disks} for the same missing node changes only the membership. */
+  private static boolean hasLostGivenUpSource(
+      Membership before, Membership after, ClusterState current) {
+    for (String nodeId : before.commitSet().listNodeIds()) {
+      NodeInfo node = current.nodes().get(nodeId);
+      boolean isGivenUp = node == null || node.minDiskIncarnation() > node.incarnation();
+      if (isGivenUp && isSource(before, nodeId) && !isSource(after, nodeId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isSource(Membership membership, String nodeId) {
+    return membership.commitSet().containsNode(nodeId) && !membership.isLostMember(nodeId);
+  }
+}
