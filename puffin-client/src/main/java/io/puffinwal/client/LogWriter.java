@@ -74,6 +74,31 @@ public interface LogWriter extends AutoCloseable {
   long getCommittedEndSequence();
 
   /**
+   * Returns a time that no timestamp of the log's records exceeds, including those of earlier
+   * epochs and of pending appends. Read it once a record has committed, and pass it to {@link
+   * #raiseTimestamp} of the log that gets the record's effect. Performs no I/O.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default long getLastTimestampMillis() {
+    throw createUnsupportedException("getLastTimestampMillis");
+  }
+
+  /**
+   * Gives every later append of this writer, in any form, a timestamp of at least {@code
+   * minTimestampMillis}. Before you append the effect of another log's committed record, pass that
+   * record's timestamp. A restore to any time then has the effect only with its cause, even if the
+   * two writers' clocks differ. Performs no I/O.
+   *
+   * @throws IllegalArgumentException if the value is more than 5 s beyond the cluster's time. The
+   *     writer is unchanged
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default void raiseTimestamp(long minTimestampMillis) {
+    throw createUnsupportedException("raiseTimestamp");
+  }
+
+  /**
    * Appends a copy of {@code payload}. Cancelling the future does not cancel the append.
    *
    * @return a future with the record's sequence, completed once the record is on disk in a majority

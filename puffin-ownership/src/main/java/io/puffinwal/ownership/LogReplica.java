@@ -58,12 +58,12 @@ final class LogReplica<S extends LogState> {
     snapshotBytes = snapshot.state().length;
   }
 
-  Snapshot createSnapshot() throws IOException {
+  Snapshot createSnapshot(long timestampMillis) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     state.writeSnapshot(new DataOutputStream(bytes));
     snapshotEndSequence = nextSequence;
     snapshotBytes = bytes.size();
-    return new Snapshot(nextSequence, bytes.toByteArray());
+    return new Snapshot(nextSequence, bytes.toByteArray(), timestampMillis);
   }
 
   void applyPage(List<LogRecord> page) {

@@ -98,6 +98,12 @@ final class LogSnapshotStore implements SnapshotStore {
 
   /** Returns the first sequence of the latest snapshot. */
   private CompletableFuture<Long> appendUnlessSuperseded(LogWriter writer, Snapshot snapshot) {
+    try {
+      // A restore to some time must not have a snapshot without the records that it covers.
+      writer.raiseTimestamp(snapshot.timestampMillis());
+    } catch (IllegalArgumentException e) {
+      // A log with future timestamps still needs its snapshots, and its opens warn of those.
+    }
     return findLastChunk(
             client.openReader(writer.getName()),
             writer.getStartSequence(),

@@ -22,6 +22,12 @@ public interface OwnedLog {
   /** Returns the fencing token of this ownership, which exceeds those of all earlier ones. */
   long getEpoch();
 
+  /** See {@link LogWriter#getLastTimestampMillis}. Send it along with an effect on another log. */
+  long getLastTimestampMillis();
+
+  /** See {@link LogWriter#raiseTimestamp}. Call it before you append such an effect. */
+  void raiseTimestamp(long minTimestampMillis);
+
   /**
    * Appends a copy of {@code payload}. Appends commit in the order of the calls.
    *

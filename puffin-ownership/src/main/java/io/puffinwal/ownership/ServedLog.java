@@ -92,6 +92,16 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   }
 
   @Override
+  public long getLastTimestampMillis() {
+    return writer.getLastTimestampMillis();
+  }
+
+  @Override
+  public void raiseTimestamp(long minTimestampMillis) {
+    writer.raiseTimestamp(minTimestampMillis);
+  }
+
+  @Override
   public CompletableFuture<Long> appendRecord(byte[] payload) {
     return new Caller().appendRecord(payload);
   }
@@ -391,6 +401,16 @@ final class ServedLog<S extends LogState> implements OwnedLog {
     @Override
     public long getEpoch() {
       return ServedLog.this.getEpoch();
+    }
+
+    @Override
+    public long getLastTimestampMillis() {
+      return writer.getLastTimestampMillis();
+    }
+
+    @Override
+    public void raiseTimestamp(long minTimestampMillis) {
+      writer.raiseTimestamp(minTimestampMillis);
     }
 
     @Override

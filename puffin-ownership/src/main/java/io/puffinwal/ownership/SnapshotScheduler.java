@@ -67,7 +67,7 @@ final class SnapshotScheduler<S extends LogState> {
   private void saveSnapshot() {
     Snapshot snapshot;
     try {
-      snapshot = replica.createSnapshot();
+      snapshot = replica.createSnapshot(writer.getLastTimestampMillis());
     } catch (IOException | RuntimeException e) {
       handleFailure(e);
       return;

@@ -79,6 +79,32 @@ class OwnerGroupTest {
   }
 
   @Test
+  void snapshotIsNotDatedBeforeTheRecordsThatItCovers() throws Exception {
+    try (OwnerGroup<Counter> group =
+        createBuilder().setSnapshotIntervalBytes(1).joinGroup().join()) {
+      waitUntil(() -> !group.listServedLogs().isEmpty());
+      long causeMillis = System.currentTimeMillis() + 3000;
+
+      long effectMillis =
+          group
+              .submitRequest(
+                  LOG_NAME,
+                  (_, log) -> {
+                    log.raiseTimestamp(causeMillis);
+                    return log.appendRecord(new byte[1])
+                        .thenApply(_ -> log.getLastTimestampMillis());
+                  })
+              .join();
+
+      waitUntil(() -> group.getMetrics().snapshotCount() > 0);
+      assertThat(effectMillis).isGreaterThanOrEqualTo(causeMillis);
+      assertThat(client.openReader("_snapshots/counters/" + LOG_NAME).readRecords(0, 1, 1).join())
+          .singleElement()
+          .matches(record -> record.timestampMillis() >= effectMillis);
+    }
+  }
+
+  @Test
   void blockedRequestIsInterruptedAndTheLogIsRebuilt() throws Exception {
     try (OwnerGroup<Counter> group =
         createBuilder().setCallbackTimeout(Duration.ofSeconds(3)).joinGroup().join()) {

@@ -8,6 +8,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** R28: no record gets a future timestamp, and a log that has one can return to the present. */
@@ -50,6 +51,32 @@ class FutureTimestampScenarioTest extends DirectClientScenario {
 
     assertThat(readTimestampMillis(waitForResult(writer.importRecord(PAYLOAD, nowMillis))))
         .isEqualTo(nowMillis);
+  }
+
+  @RepeatedTest(1)
+  void raisedTimestampAppliesToRecordsAndBatchesAndOutlastsATakeover() {
+    LogWriter writer = openWriterWithClockShift(Duration.ZERO);
+    long causeMillis = getTrueMillis() + 3_200;
+
+    writer.raiseTimestamp(causeMillis);
+    writer.raiseTimestamp(1);
+    waitForResult(writer.appendRecord(PAYLOAD));
+    waitForResult(writer.appendBatch(List.of(PAYLOAD, PAYLOAD)));
+
+    assertThat(List.of(0L, 1L, 2L)).map(this::readTimestampMillis).containsOnly(causeMillis);
+    assertThat(writer.getLastTimestampMillis()).isEqualTo(causeMillis);
+    assertThat(waitForResult(client.openWriter("log")).getLastTimestampMillis())
+        .isEqualTo(causeMillis);
+  }
+
+  @RepeatedTest(1)
+  void raiseRefusesATimeBeyondTheClusters() {
+    LogWriter writer = openWriterWithClockShift(Duration.ZERO);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> writer.raiseTimestamp(getTrueMillis() + 5_100));
+
+    assertAppendHasCurrentTime(writer);
   }
 
   @RepeatedTest(1)

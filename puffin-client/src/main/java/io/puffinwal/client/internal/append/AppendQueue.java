@@ -64,6 +64,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
    */
   private static final long MAX_IMPORT_LEAD_MILLIS = 2000;
 
+  /** R28: the same for the timestamp of a cause. It exceeds twice the bound of a clock's error. */
+  private static final long MAX_CAUSE_LEAD_MILLIS = 5000;
+
   /** The header and the timestamp. */
   private static final int RECORD_OVERHEAD_BYTES = RecordBatch.RECORD_HEADER_BYTES + Long.BYTES;
 
@@ -165,12 +168,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** Like {@link #appendBody}, with the timestamp of {@link LogWriter#importRecord}. */
   public void importBody(AppendBody body, long timestampMillis, AppendCallback callback) {
-    long clusterMillis = context.clock().computeLatestMillis();
-    if (timestampMillis > clusterMillis + MAX_IMPORT_LEAD_MILLIS) {
-      throw new IllegalArgumentException(
-          "Timestamp is beyond the cluster's time, and every later record would repeat it: log=%s timestampMillis=%d clusterTimeMillis=%d. Pass a past Unix time in milliseconds."
-              .formatted(getName(), timestampMillis, clusterMillis));
-    }
+    checkLead(timestampMillis, MAX_IMPORT_LEAD_MILLIS);
     acceptAppend(
         body.recordCount(),
         body.bytes(),
@@ -178,6 +176,28 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
         body.bytes().length,
         Math.max(0, timestampMillis),
         callback);
+  }
+
+  /** Implements {@link LogWriter#getLastTimestampMillis}. Thread-safe. */
+  public synchronized long getLastTimestampMillis() {
+    return lastTimestampMillis;
+  }
+
+  /** Implements {@link LogWriter#raiseTimestamp}. Thread-safe. */
+  public void raiseTimestamp(long minTimestampMillis) {
+    checkLead(minTimestampMillis, MAX_CAUSE_LEAD_MILLIS);
+    synchronized (this) {
+      lastTimestampMillis = Math.max(lastTimestampMillis, minTimestampMillis);
+    }
+  }
+
+  private void checkLead(long timestampMillis, long maxLeadMillis) {
+    long clusterMillis = context.clock().computeLatestMillis();
+    if (timestampMillis > clusterMillis + maxLeadMillis) {
+      throw new IllegalArgumentException(
+          "Timestamp is beyond the cluster's time, and every later record would repeat it: log=%s timestampMillis=%d clusterTimeMillis=%d. Pass a past Unix time in milliseconds."
+              .formatted(getName(), timestampMillis, clusterMillis));
+    }
   }
 
   /** R30: ends the wait of the batches, and of the appends behind them, for the log's entry. */

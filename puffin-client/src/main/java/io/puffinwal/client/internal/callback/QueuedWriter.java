@@ -47,6 +47,16 @@ final class QueuedWriter implements LogWriter {
   }
 
   @Override
+  public long getLastTimestampMillis() {
+    return writer.getLastTimestampMillis();
+  }
+
+  @Override
+  public void raiseTimestamp(long minTimestampMillis) {
+    writer.raiseTimestamp(minTimestampMillis);
+  }
+
+  @Override
   public CompletableFuture<Long> appendRecord(byte[] payload) {
     return AppendFuture.appendRecord(this, payload);
   }

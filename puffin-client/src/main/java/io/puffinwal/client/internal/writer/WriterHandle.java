@@ -119,6 +119,16 @@ public final class WriterHandle implements LogWriter {
   }
 
   @Override
+  public long getLastTimestampMillis() {
+    return queue.getLastTimestampMillis();
+  }
+
+  @Override
+  public void raiseTimestamp(long minTimestampMillis) {
+    queue.raiseTimestamp(minTimestampMillis);
+  }
+
+  @Override
   public CompletableFuture<Long> appendRecord(byte[] payload) {
     return AppendFuture.appendRecord(this, payload);
   }
