@@ -1,6 +1,6 @@
 # The zone proxy's own delay
 
-Topic: performance. Date: 2027-01-10. Result: On event loops the proxy adds 0.4 ms instead of 0.55, has half the p99.9, and uses 1.9 cores instead of 5 to 7.
+Topic: measurements. Date: 2027-01-10. Result: On event loops the proxy adds 0.4 ms instead of 0.55, has half the p99.9, and uses 1.9 cores instead of 5 to 7.
 
 ## Problem
 
