@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     name = "init",
     description = {
       "Create a cluster in ZooKeeper and register its first nodes.",
-      "Changes nothing if the ensemble already holds a cluster."
+      "Changes nothing if the ensemble already holds a cluster, and succeeds if that has these nodes."
     },
     footer = {
       "%nExample:",
@@ -61,12 +61,13 @@ final class InitCommand implements Runnable {
         ClusterBootstrap.open(settings, timeoutOptions.getTimeout())) {
       ClusterState state = bootstrap.initializeCluster(nodes, partitionCount);
       outputOptions.printResult(
-          new Result(state.clusterId(), state.zones(), nodes.size(), partitionCount),
+          new Result(state.clusterId(), state.zones(), state.nodes().size(), partitionCount),
           () ->
               ("Initialized cluster %s: %d nodes in zones %s, %d partitions.%n"
                       + "Applications and commands need PUFFIN_CLUSTER_ID=%1$s%n"
                       + "Next, on each node: puffin node format, then puffin node start.")
-                  .formatted(state.clusterId(), nodes.size(), state.zones(), partitionCount));
+                  .formatted(
+                      state.clusterId(), state.nodes().size(), state.zones(), partitionCount));
     }
   }
 }

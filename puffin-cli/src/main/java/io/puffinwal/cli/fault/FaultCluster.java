@@ -237,15 +237,12 @@ final class FaultCluster implements AutoCloseable {
     }
   }
 
-  /**
-   * Replaces the ensemble by an empty one, and waits for its quorum. A server that is restarted
-   * before it has joined one cannot vote.
-   */
+  /** Replaces the ensemble by an empty one, and waits for its quorum. */
   void wipeZooKeepers() throws IOException {
     killZooKeepers();
     for (int zoneIndex = 0; zoneIndex < zoneCount; zoneIndex++) {
       DataDirectories.deleteContents(getZooKeeperDirectory(zoneIndex));
-      cluster.bootstrapZooKeeper(zoneIndex);
+      cluster.startZooKeeper(zoneIndex);
     }
     try (var bootstrap =
         ClusterBootstrap.open(cluster.getLayout().getZooKeeperSettings(), HEALTH_TIMEOUT)) {

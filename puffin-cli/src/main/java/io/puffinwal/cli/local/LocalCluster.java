@@ -156,10 +156,8 @@ public final class LocalCluster implements AutoCloseable {
           List.of(),
           List.of("local", "proxy", "--directory", layout.getDirectory().toString()));
     }
-    boolean isEnsembleEmpty =
-        IntStream.range(0, zooKeepers.size()).noneMatch(this::hasZooKeeperData);
     for (int zoneIndex = 0; zoneIndex < zooKeepers.size(); zoneIndex++) {
-      startZooKeeper(zoneIndex, isEnsembleEmpty);
+      startZooKeeper(zoneIndex);
     }
     var startedNodes = new ArrayList<LocalNode>();
     for (LocalNode node : registerNodes()) {
@@ -175,15 +173,6 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts the zone's ZooKeeper server unless it is running. Does not wait. */
   public void startZooKeeper(int zoneIndex) {
-    startZooKeeper(zoneIndex, false);
-  }
-
-  /** Like {@link #startZooKeeper(int)}, for a server of an ensemble that has lost all its data. */
-  public void bootstrapZooKeeper(int zoneIndex) {
-    startZooKeeper(zoneIndex, true);
-  }
-
-  private void startZooKeeper(int zoneIndex, boolean isEnsembleEmpty) {
     if (zooKeepers.get(zoneIndex).isRunning()) {
       return;
     }
@@ -194,9 +183,7 @@ public final class LocalCluster implements AutoCloseable {
             + layout.getEnsemble().stream().map(EnsembleMember::toString).collect(joining(",")));
     arguments.add("--directory=" + getZooKeeperDirectory(zoneIndex));
     arguments.add("--listen-host=" + layout.getListenHost());
-    if (isEnsembleEmpty || !Files.exists(clusterIdFile)) {
-      arguments.add("--bootstrap");
-    }
+    arguments.add("--bootstrap");
     ZooKeeperSettings.Tls tls = layout.getZooKeeperSettings().tls();
     if (tls != null) {
       arguments.add("--zookeeper-key-store=" + tls.keyStoreFile());
@@ -309,10 +296,6 @@ public final class LocalCluster implements AutoCloseable {
 
   private Path getZooKeeperDirectory(int zoneIndex) {
     return layout.getDirectory().resolve("zookeeper").resolve(LocalLayout.getZoneName(zoneIndex));
-  }
-
-  private boolean hasZooKeeperData(int zoneIndex) {
-    return Files.exists(getZooKeeperDirectory(zoneIndex).resolve("version-2"));
   }
 
   private static NodeRegistration createRegistration(LocalNode node) {

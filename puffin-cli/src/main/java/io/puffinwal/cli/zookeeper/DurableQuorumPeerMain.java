@@ -6,13 +6,17 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ServerMetrics;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.slf4j.LoggerFactory;
@@ -30,8 +34,10 @@ final class DurableQuorumPeerMain extends QuorumPeerMain {
   private static final int EPOCH_TIMEOUT_MILLIS = 1000;
 
   private final Path directory;
+  private final Set<Long> destroyedServerIds;
 
-  DurableQuorumPeerMain(Path directory) {
+  DurableQuorumPeerMain(Path directory, Set<Long> destroyedServerIds) {
+    this.destroyedServerIds = destroyedServerIds;
     this.directory = directory.toAbsolutePath();
   }
 
@@ -50,6 +56,20 @@ final class DurableQuorumPeerMain extends QuorumPeerMain {
             .registerGauge(
                 EnsembleMonitor.DISK_PROBE_AGE_GAUGE, new DiskProbe(directory)::probeAgeMillis);
         super.start();
+      }
+
+      @Override
+      protected Election createElectionAlgorithm(int ignored) {
+        QuorumCnxManager manager = createCnxnManager();
+        manager.listener.start();
+        var election = new BootstrapElection(this, manager, destroyedServerIds);
+        election.start();
+        return election;
+      }
+
+      @Override
+      public QuorumCnxManager getQuorumCnxManager() {
+        return ((FastLeaderElection) getElectionAlg()).getCnxManager();
       }
 
       @Override

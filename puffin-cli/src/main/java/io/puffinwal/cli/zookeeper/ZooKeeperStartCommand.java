@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -63,9 +64,18 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
   @Option(
       names = "--bootstrap",
       description =
-          "Start a new, empty ensemble. Without it, a server with an empty directory copies the"
-              + " data from its peers before it votes. Never use it after a disk replacement.")
+          "Start a new ensemble if all its servers are empty. It has no effect on an ensemble with"
+              + " data, so it can stay in a service's flags.")
   private boolean bootstrap;
+
+  @Option(
+      names = "--bootstrap-without",
+      split = ",",
+      paramLabel = "ID",
+      description =
+          "Like --bootstrap, but do not wait for these destroyed servers. Remove it once the"
+              + " ensemble runs, because it ignores any data that they hold.")
+  private Set<Long> destroyedServerIds = Set.of();
 
   @Option(
       names = "--listen-host",
@@ -84,6 +94,7 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
     FallbackResolverProvider.enableFallback();
     AsyncLogStream logStream = AsyncLogStream.replaceStderr();
     EnsembleMember self = findSelf();
+    validateDestroyedServers();
     String clientHost = listenHost == null ? self.host() : listenHost;
     ZooKeeperSettings.Tls tls = tlsOptions.getFiles();
     Properties properties = createProperties();
@@ -128,7 +139,7 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
             RETAINED_SNAPSHOT_COUNT,
             PURGE_INTERVAL_HOURS)
         .start();
-    new DurableQuorumPeerMain(directory).runFromConfig(config);
+    new DurableQuorumPeerMain(directory, destroyedServerIds).runFromConfig(config);
   }
 
   /**
@@ -152,6 +163,19 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
                     ExitCodes.USAGE, "--id %d is not in --ensemble %s".formatted(id, ensemble)));
   }
 
+  private void validateDestroyedServers() {
+    long matchCount =
+        ensemble.stream()
+            .filter(member -> member.id() != id && destroyedServerIds.contains((long) member.id()))
+            .count();
+    if (matchCount != destroyedServerIds.size() || 2 * matchCount >= ensemble.size()) {
+      throw new CommandException(
+          ExitCodes.USAGE,
+          "--bootstrap-without %s must name a minority of --ensemble %s that excludes --id %d"
+              .formatted(destroyedServerIds, ensemble, id));
+    }
+  }
+
   private void requireLoopbackOrPlaintext(String host) throws IOException {
     if (!plaintext && !InetAddress.getByName(host).isLoopbackAddress()) {
       throw new CommandException(
@@ -171,7 +195,7 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
       throw new CommandException(
           "directory %s belongs to server %s, but --id is %d".formatted(directory, storedId, id));
     }
-    if (bootstrap) {
+    if (bootstrap || !destroyedServerIds.isEmpty()) {
       // ZooKeeper consumes this marker. It has no effect on a directory that holds a snapshot.
       Files.writeString(directory.resolve("initialize"), "");
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.server.DataTree;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DurableQuorumPeerMainTest {
   @Test
   void replacesASnapshotInsteadOfOverwritingIt(@TempDir Path directory) throws IOException {
-    QuorumPeer peer = new DurableQuorumPeerMain(directory).getQuorumPeer();
+    QuorumPeer peer = new DurableQuorumPeerMain(directory, Set.of()).getQuorumPeer();
     peer.setTxnFactory(new FileTxnSnapLog(directory.toFile(), directory.toFile()));
 
     Path snapshot = saveSnapshot(peer);
@@ -32,7 +33,7 @@ class DurableQuorumPeerMainTest {
 
   @Test
   void retainsFewCommittedTransactionsOnTheHeap(@TempDir Path directory) throws IOException {
-    QuorumPeer peer = new DurableQuorumPeerMain(directory).getQuorumPeer();
+    QuorumPeer peer = new DurableQuorumPeerMain(directory, Set.of()).getQuorumPeer();
     var database = new ZKDatabase(new FileTxnSnapLog(directory.toFile(), directory.toFile()));
     peer.setZKDatabase(database);
 

@@ -3,26 +3,18 @@ package io.puffinwal.cli.zookeeper;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.puffinwal.cli.local.PortReservation;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.apache.zookeeper.server.quorum.Vote;
-import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,23 +23,24 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 @Timeout(120)
 class ElectionRestartTest {
-  private final Thread.UncaughtExceptionHandler originalHandler =
-      Thread.getDefaultUncaughtExceptionHandler();
-  private final PortReservation ports = PortReservation.reserveRange(0, 9);
-  private final List<QuorumPeer> peers = new ArrayList<>();
+  /** The tests form their ensemble before they start the third server. */
+  private static final Set<Long> LATE_SERVER_IDS = Set.of(3L);
 
-  @TempDir Path directory;
+  private TestEnsemble ensemble;
+
+  @BeforeEach
+  void createEnsemble(@TempDir Path directory) {
+    ensemble = new TestEnsemble(directory);
+  }
 
   @AfterEach
-  void stopPeers() {
-    Thread.setDefaultUncaughtExceptionHandler(originalHandler);
-    peers.forEach(QuorumPeer::shutdown);
-    ports.close();
+  void closeEnsemble() {
+    ensemble.close();
   }
 
   @Test
   void serverVotesAgainAfterItsReceiverOfVotesHasFailed() throws Exception {
-    QuorumPeer follower = startPeer(1);
+    QuorumPeer follower = ensemble.startServer(1, LATE_SERVER_IDS);
     Thread receiver =
         Thread.getAllStackTraces().keySet().stream()
             .filter(thread -> thread.getName().equals("WorkerReceiver[myid=1]"))
@@ -55,9 +48,13 @@ class ElectionRestartTest {
             .orElseThrow();
     // In production each server has its own process, and so its own default handler.
     Thread.UncaughtExceptionHandler followerHandler = Thread.getDefaultUncaughtExceptionHandler();
-    QuorumPeer leader = startPeer(2);
+    QuorumPeer leader = ensemble.startServer(2, LATE_SERVER_IDS);
     waitUntil(() -> follower.getCurrentEpoch() == 1 && leader.getCurrentEpoch() == 1);
     assertThat(leader.getPeerState()).isEqualTo(ServerState.LEADING);
+    // Only a server that has synchronized once can complete a majority.
+    QuorumPeer emptyThird = ensemble.startServer(3, Set.of());
+    waitUntil(() -> emptyThird.getCurrentEpoch() == 1);
+    ensemble.stopServers(3);
 
     // The third server's first vote then causes a NullPointerException in the receiver.
     Vote vote = follower.getCurrentVote();
@@ -67,7 +64,7 @@ class ElectionRestartTest {
           followerHandler.uncaughtException(thread, cause);
         });
     follower.setCurrentVote(null);
-    QuorumPeer third = startPeer(3);
+    QuorumPeer third = ensemble.startServer(3, Set.of());
     receiver.join();
     leader.shutdown();
 
@@ -79,14 +76,14 @@ class ElectionRestartTest {
   /** The init limit exceeds the test's timeout, so only the voter's notifications end the wait. */
   @Test
   void leaderResignsOnceItsOnlyVoterHasReturnedToTheElection() throws Exception {
-    QuorumPeer leader = createPeer(2);
+    QuorumPeer leader = ensemble.createPeer(2, LATE_SERVER_IDS);
     leader.setInitLimit(1000);
     leader.start();
-    QuorumPeer voter = createPeer(1);
+    QuorumPeer voter = ensemble.createPeer(1, LATE_SERVER_IDS);
     // No server listens there, so the voter cannot follow the leader that it elects.
     QuorumServer leaderServer = requireNonNull(voter.getView().get(2L));
     MultipleAddresses leaderAddress = leaderServer.addr;
-    leaderServer.addr = new MultipleAddresses(getAddress(3, 1));
+    leaderServer.addr = new MultipleAddresses(ensemble.getAddress(3, 1));
     voter.start();
     waitUntil(() -> leader.getPeerState() == ServerState.LEADING);
     waitUntil(
@@ -99,39 +96,6 @@ class ElectionRestartTest {
     waitUntil(() -> voter.getCurrentEpoch() > 0 && leader.getCurrentEpoch() > 0);
     assertThat(List.of(voter.getPeerState(), leader.getPeerState()))
         .containsExactlyInAnyOrder(ServerState.LEADING, ServerState.FOLLOWING);
-  }
-
-  private QuorumPeer startPeer(long serverId) throws Exception {
-    QuorumPeer peer = createPeer(serverId);
-    peer.start();
-    return peer;
-  }
-
-  private QuorumPeer createPeer(long serverId) throws Exception {
-    Map<Long, QuorumServer> servers = new HashMap<>();
-    for (long id = 1; id <= 3; id++) {
-      servers.put(id, new QuorumServer(id, getAddress(id, 1), getAddress(id, 2)));
-    }
-    Path dataDirectory = Files.createDirectory(directory.resolve("server" + serverId));
-    System.setProperty("zookeeper.admin.enableServer", "false");
-    QuorumPeer peer = new DurableQuorumPeerMain(dataDirectory).getQuorumPeer();
-    peers.add(peer);
-    peer.setTxnFactory(null);
-    peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
-    peer.setMyid(serverId);
-    peer.setElectionType(3);
-    peer.setTickTime(1000);
-    peer.setInitLimit(60);
-    peer.setSyncLimit(60);
-    peer.setQuorumVerifier(new QuorumMaj(servers), false);
-    peer.setCnxnFactory(ServerCnxnFactory.createFactory(getAddress(serverId, 0), 0));
-    peer.initialize();
-    return peer;
-  }
-
-  private InetSocketAddress getAddress(long serverId, int portOffset) {
-    int port = ports.getBasePort() + 3 * (int) (serverId - 1) + portOffset;
-    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
   }
 
   private static void waitUntil(Callable<Boolean> condition) throws Exception {

@@ -1,6 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.server.metadata.ClusterOperationException;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -41,7 +43,10 @@ public final class ClusterBootstrap implements AutoCloseable {
     return new ClusterBootstrap(settings, timeout);
   }
 
-  /** Creates a cluster with a random id and returns its state. Refuses if one exists. */
+  /**
+   * Creates a cluster with a random id and returns its state. Returns an existing cluster unchanged
+   * if it has these nodes and {@code partitionCount}, and refuses any other.
+   */
   public ClusterState initializeCluster(List<NodeRegistration> nodes, int partitionCount) {
     ClusterState initialState =
         InitialClusterState.create(UUID.randomUUID(), nodes, partitionCount);
@@ -52,13 +57,13 @@ public final class ClusterBootstrap implements AutoCloseable {
           if (stored.isEmpty()) {
             return StoredClusterState.createFirst(initialState);
           }
-          // The same id shows that an earlier attempt with an unknown outcome was applied.
-          UUID existingId = stored.get().state().clusterId();
-          if (!existingId.equals(initialState.clusterId())) {
+          ClusterState existingState = stored.get().state();
+          Optional<String> difference = findDifference(existingState, initialState);
+          if (difference.isPresent()) {
             throw new ClusterOperationException(
-                ("ZooKeeper at %s already holds cluster %s; nothing was changed. "
-                        + "Use another ZooKeeper ensemble or chroot path for a new cluster.")
-                    .formatted(connectString, existingId));
+                ("ZooKeeper at %s already holds cluster %s, which %s; nothing was changed. Use `puffin node add` "
+                        + "for a further node, and another ZooKeeper ensemble or chroot path for a new cluster.")
+                    .formatted(connectString, existingState.clusterId(), difference.get()));
           }
           return stored.get();
         });
@@ -95,6 +100,27 @@ public final class ClusterBootstrap implements AutoCloseable {
   @Override
   public void close() {
     metadataStore.close();
+  }
+
+  /** Nodes that were added after the initialization are no difference. */
+  private static Optional<String> findDifference(ClusterState existing, ClusterState requested) {
+    if (existing.partitions().size() != requested.partitions().size()) {
+      return Optional.of("has %d partitions".formatted(existing.partitions().size()));
+    }
+    if (!Set.copyOf(existing.zones()).equals(Set.copyOf(requested.zones()))) {
+      return Optional.of("has the zones " + existing.zones());
+    }
+    for (NodeInfo node : requested.nodes().values()) {
+      NodeInfo registered = existing.nodes().get(node.id());
+      if (registered == null) {
+        return Optional.of("has no node " + node.id());
+      }
+      if (!registered.zone().equals(node.zone()) || !registered.address().equals(node.address())) {
+        return Optional.of(
+            "has the node %s=%s/%s".formatted(node.id(), registered.zone(), registered.address()));
+      }
+    }
+    return Optional.empty();
   }
 
   /** Writes the result of {@code change} unless that is its argument. */

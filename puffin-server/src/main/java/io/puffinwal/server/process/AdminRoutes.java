@@ -28,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers {@code /metrics}, {@code /health/live} and {@code /health/ready}. Each request runs on
@@ -44,6 +43,17 @@ final class AdminRoutes {
 
     /** Returns true if {@code principal} is a registered node or has an access rule. */
     boolean mayConnect(String principal);
+  }
+
+  /** Who has sent a request. */
+  sealed interface Caller {
+    /** Anyone, on a listener without TLS. */
+    record Plaintext() implements Caller {}
+
+    /** A TLS client without a certificate, such as an orchestrator's probe. */
+    record Anonymous() implements Caller {}
+
+    record Authenticated(String principal) implements Caller {}
   }
 
   private static final Duration LOOP_TIMEOUT = Duration.ofSeconds(5);
@@ -62,18 +72,16 @@ final class AdminRoutes {
     ProcessMetrics.builder().register(jvmRegistry);
   }
 
-  /** {@code principal} is null without TLS. */
-  FullHttpResponse handleRequest(HttpRequest request, @Nullable String principal)
-      throws IOException {
+  FullHttpResponse handleRequest(HttpRequest request, Caller caller) throws IOException {
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
       return createTextResponse(HttpResponseStatus.METHOD_NOT_ALLOWED, "use GET");
     }
     Optional<FullHttpResponse> response =
         switch (new QueryStringDecoder(request.uri()).rawPath()) {
-          case "/metrics" -> scrapeMetrics(principal);
+          case "/metrics" -> scrapeMetrics(caller);
           case "/health/live" ->
               callOnLoop(() -> createTextResponse(HttpResponseStatus.OK, "live"));
-          case "/health/ready" -> callOnLoop(this::checkReadiness);
+          case "/health/ready" -> callOnLoop(() -> checkReadiness(caller));
           default ->
               Optional.of(
                   createTextResponse(
@@ -87,22 +95,28 @@ final class AdminRoutes {
                 "the event loop did not respond within " + LOOP_TIMEOUT.toSeconds() + " s"));
   }
 
-  private FullHttpResponse checkReadiness() {
+  private FullHttpResponse checkReadiness(Caller caller) {
     return node.findUnreadyCause()
+        .map(cause -> caller instanceof Caller.Anonymous ? "not ready" : cause)
         .map(cause -> createTextResponse(HttpResponseStatus.SERVICE_UNAVAILABLE, cause))
         .orElseGet(() -> createTextResponse(HttpResponseStatus.OK, "ready"));
   }
 
-  private Optional<FullHttpResponse> scrapeMetrics(@Nullable String principal) throws IOException {
-    Optional<Boolean> isAllowed =
-        principal == null ? Optional.of(true) : callOnLoop(() -> node.mayConnect(principal));
-    if (!isAllowed.orElse(false)) {
-      return isAllowed.map(
-          _ ->
-              createTextResponse(
-                  HttpResponseStatus.FORBIDDEN,
-                  "principal=%s has no rights. Add it to the nodes' access rules."
-                      .formatted(principal)));
+  private Optional<FullHttpResponse> scrapeMetrics(Caller caller) throws IOException {
+    if (caller instanceof Caller.Anonymous) {
+      return Optional.of(
+          createTextResponse(HttpResponseStatus.FORBIDDEN, "/metrics needs a client certificate"));
+    }
+    if (caller instanceof Caller.Authenticated(String principal)) {
+      Optional<Boolean> isAllowed = callOnLoop(() -> node.mayConnect(principal));
+      if (!isAllowed.orElse(false)) {
+        return isAllowed.map(
+            _ ->
+                createTextResponse(
+                    HttpResponseStatus.FORBIDDEN,
+                    "principal=%s has no rights. Add it to the nodes' access rules."
+                        .formatted(principal)));
+      }
     }
     Optional<List<MetricSnapshot>> nodeSnapshots = callOnLoop(node::collectMetrics);
     if (nodeSnapshots.isEmpty()) {

@@ -21,9 +21,11 @@ import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.SocketLimiter;
 import io.puffinwal.runtime.transport.TlsContexts;
 import io.puffinwal.runtime.transport.TlsMaterial;
+import io.puffinwal.server.process.AdminRoutes.Caller;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +43,7 @@ final class AdminServer implements AutoCloseable {
     this.group = group;
   }
 
-  /** Listens on {@code address}; with {@code tls}, a client needs a trusted certificate. */
+  /** Listens on {@code address}; with {@code tls}, a client has a trusted certificate or none. */
   static AdminServer start(String address, @Nullable TlsContexts tls, AdminRoutes routes)
       throws IOException {
     InetSocketAddress socketAddress = Addresses.resolve(address);
@@ -78,21 +80,28 @@ final class AdminServer implements AutoCloseable {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  /** Returns null without TLS. */
-  private static @Nullable String findPrincipal(Channel channel) throws IOException {
+  private static Caller identifyCaller(Channel channel) {
     SslHandler handler = channel.pipeline().get(SslHandler.class);
-    return handler == null ? null : TlsContexts.getPeerPrincipal(handler.engine().getSession());
+    if (handler == null) {
+      return new Caller.Plaintext();
+    }
+    try {
+      return new Caller.Authenticated(TlsContexts.getPeerPrincipal(handler.engine().getSession()));
+    } catch (SSLPeerUnverifiedException _) {
+      return new Caller.Anonymous();
+    }
   }
 
   private static void addHandlers(Channel channel, @Nullable TlsContexts tls, AdminRoutes routes) {
     if (tls != null) {
       TlsMaterial material = tls.getMaterial();
       SslHandler handler = tls.getServerContext().newHandler(channel.alloc());
+      handler.engine().setWantClientAuth(true);
       handler
           .handshakeFuture()
           .addListener(
               result -> {
-                if (result.isSuccess()) {
+                if (result.isSuccess() && identifyCaller(channel) instanceof Caller.Authenticated) {
                   TlsContexts.closeAtExpiry(
                       channel, material.getPeerValidity(handler.engine().getSession()));
                 }
@@ -114,7 +123,7 @@ final class AdminServer implements AutoCloseable {
                 if (request.decoderResult().isFailure() || !channel.isWritable()) {
                   context.close();
                 } else {
-                  context.writeAndFlush(routes.handleRequest(request, findPrincipal(channel)));
+                  context.writeAndFlush(routes.handleRequest(request, identifyCaller(channel)));
                 }
               }
 

@@ -205,8 +205,19 @@ class ZooKeeperMetadataStoreTest {
       assertThatThrownBy(() -> bootstrap.readClusterId("a1"))
           .hasMessageContaining("holds no cluster");
       UUID clusterId = bootstrap.initializeCluster(nodes, 8).clusterId();
-      assertThatThrownBy(() -> bootstrap.initializeCluster(nodes, 8))
-          .hasMessageContaining("already holds cluster " + clusterId);
+      assertThat(bootstrap.initializeCluster(nodes.reversed(), 8).clusterId()).isEqualTo(clusterId);
+      assertThatThrownBy(() -> bootstrap.initializeCluster(nodes, 16))
+          .hasMessageContaining("already holds cluster %s, which has 8 partitions", clusterId);
+      assertThatThrownBy(
+              () -> bootstrap.initializeCluster(ClusterStates.listRegistrations(3, 2), 8))
+          .hasMessageContaining("has no node a2");
+      assertThatThrownBy(
+              () -> bootstrap.initializeCluster(ClusterStates.listRegistrations(5, 1), 8))
+          .hasMessageContaining("has the zones");
+      var movedNode = new NodeRegistration("a1", "a", "other-host:7400");
+      assertThatThrownBy(
+              () -> bootstrap.initializeCluster(List.of(movedNode, nodes.get(1), nodes.get(2)), 8))
+          .hasMessageContaining("has the node a1=a/" + nodes.getFirst().address());
       assertThatThrownBy(() -> bootstrap.readClusterId("a2"))
           .hasMessageContaining("not registered");
 
@@ -248,8 +259,7 @@ class ZooKeeperMetadataStoreTest {
 
       otherClient.setData().forPath(markPath, usedValue);
       bootstrap.registerNode(ClusterStates.createRegistration("a2"));
-      assertThatThrownBy(() -> bootstrap.initializeCluster(nodes, 4))
-          .hasMessageContaining("already holds cluster");
+      assertThat(bootstrap.initializeCluster(nodes, 4).nodes()).hasSize(4);
       assertThat(otherClient.getData().forPath(markPath)).isEqualTo(usedValue);
     }
   }

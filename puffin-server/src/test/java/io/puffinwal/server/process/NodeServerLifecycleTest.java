@@ -231,6 +231,9 @@ class NodeServerLifecycleTest {
     NodeServer server = cluster.startNode(cluster.loadConfig("a1"));
     assertThat(cluster.sendAdminRequest("a1", "/health/live", true).statusCode()).isEqualTo(200);
     assertThat(cluster.sendAdminRequest("a1", "/health/ready", true).statusCode()).isEqualTo(503);
+    var anonymousProbe = cluster.sendAdminRequest("a1", "/health/ready", false);
+    assertThat(anonymousProbe.statusCode()).isEqualTo(503);
+    assertThat(anonymousProbe.body()).isEqualTo("not ready\n");
     cluster.startNode(cluster.loadConfig("b1"));
     cluster.startNode(cluster.loadConfig("c1"));
     cluster.waitUntilReady("a1");

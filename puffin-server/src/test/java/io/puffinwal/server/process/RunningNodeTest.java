@@ -1,7 +1,6 @@
 package io.puffinwal.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
@@ -165,9 +164,13 @@ class RunningNodeTest {
   }
 
   @Test
-  void refusesAdminRequestWithoutCertificate() {
-    assertThatThrownBy(() -> cluster.sendAdminRequest("a1", "/metrics", false))
-        .isInstanceOf(IOException.class);
+  void servesOnlyHealthWithoutCertificate() throws Exception {
+    var metrics = cluster.sendAdminRequest("a1", "/metrics", false);
+
+    assertThat(metrics.statusCode()).isEqualTo(403);
+    assertThat(metrics.body()).isEqualTo("/metrics needs a client certificate\n");
+    assertThat(cluster.sendAdminRequest("a1", "/health/live", false).statusCode()).isEqualTo(200);
+    assertThat(cluster.sendAdminRequest("a1", "/health/ready", false).body()).isEqualTo("ready\n");
   }
 
   @ParameterizedTest
