@@ -89,7 +89,7 @@ final class ConnectionSteps implements ChannelListener {
   }
 
   @Override
-  public boolean needsIdlePings() {
+  public boolean needsIdlePings(NodeChannel channel) {
     return false;
   }
 

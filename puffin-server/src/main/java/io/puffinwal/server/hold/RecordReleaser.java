@@ -21,6 +21,7 @@ import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaRules;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -29,6 +30,8 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.DoubleSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +46,18 @@ import org.jspecify.annotations.Nullable;
  * later hold records for a new consumer that only this node had stored.
  */
 public final class RecordReleaser {
-  private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_ROUND_INTERVAL = Duration.ofSeconds(1);
+
+  /** With a consumer, an interval may cost a request to each node of a zone. */
+  private static final Duration ROUND_INTERVAL_PER_NODE = Duration.ofMillis(10);
+
+  /** One in this many rounds of held segments asks a random zone instead of this node's. */
+  private static final int ROTATION_PERIOD = 4;
 
   /**
    * Bounds the time for which a round occupies the event loop. Further rounds follow at once for
-   * new truncations, but held segments take turns at this number per interval.
+   * new truncations, but held segments take turns at this number per minimum interval.
    */
   private static final int MAX_ROUND_SEGMENT_COUNT = 256;
 
@@ -92,30 +102,72 @@ public final class RecordReleaser {
   private void scheduleRounds() {
     if (!isRoundScheduled && !(truncatedSegments.isEmpty() && heldSegments.isEmpty())) {
       isRoundScheduled = true;
-      context.loop().schedule(ROUND_INTERVAL.toNanos(), this::startRounds);
+      context.loop().schedule(computeIntervalNanos(), this::startRounds);
     }
   }
 
+  private long computeIntervalNanos() {
+    ClusterState state = context.cluster().getState();
+    int sourceCount =
+        state.consumers().registrations().isEmpty()
+            ? 0
+            : state.nodes().size() / state.zones().size();
+    return Math.clamp(
+        sourceCount * ROUND_INTERVAL_PER_NODE.toNanos(),
+        MIN_ROUND_INTERVAL.toNanos(),
+        MAX_ROUND_INTERVAL.toNanos());
+  }
+
   private void startRounds() {
-    int roundCount = Math.ceilDiv(truncatedSegments.size(), MAX_ROUND_SEGMENT_COUNT);
-    for (int index = 0; index < roundCount; index++) {
-      context.loop().executeInGroup(SchedulingGroup.TAIL, () -> startRound(truncatedSegments));
+    ClusterState state = context.cluster().getState();
+    int ownZoneIndex = state.getZoneIndex(context.table().getNodeId());
+    // A voter may lack a cursor until anti-entropy has copied it.
+    RandomGenerator random = context.loop().getRandom();
+    int retryZoneIndex =
+        random.nextInt(ROTATION_PERIOD) == 0 ? random.nextInt(state.zones().size()) : ownZoneIndex;
+    int maxCount =
+        (int) (MAX_ROUND_SEGMENT_COUNT * computeIntervalNanos() / MIN_ROUND_INTERVAL.toNanos());
+    int batchCount = Math.ceilDiv(truncatedSegments.size(), maxCount);
+    for (int index = 0; index < batchCount; index++) {
+      context
+          .loop()
+          .executeInGroup(
+              SchedulingGroup.TAIL, () -> startBatch(truncatedSegments, maxCount, ownZoneIndex));
     }
     context
         .loop()
         .executeInGroup(
             SchedulingGroup.TAIL,
             () -> {
-              startRound(heldSegments);
+              startBatch(heldSegments, maxCount, retryZoneIndex);
               isRoundScheduled = false;
               scheduleRounds();
             });
   }
 
-  private void startRound(SequencedSet<Replica> queue) {
-    Round round = new Round();
-    for (int count = Math.min(queue.size(), MAX_ROUND_SEGMENT_COUNT); count > 0; count--) {
+  /** Splits the first segments of {@code queue} into rounds that each ask few nodes. */
+  private void startBatch(SequencedSet<Replica> queue, int maxCount, int zoneIndex) {
+    ClusterState state = context.cluster().getState();
+    Map<String, List<Replica>> segmentsBySourceId = new LinkedHashMap<>();
+    for (int count = Math.min(queue.size(), maxCount); count > 0; count--) {
       Replica segment = queue.removeFirst();
+      int partition = state.getMetadataLogId(segment.getId().name()).partition();
+      String sourceId = state.getMembership(partition).members().get(zoneIndex).nodeId();
+      segmentsBySourceId.computeIfAbsent(sourceId, _ -> new ArrayList<>()).add(segment);
+    }
+    segmentsBySourceId.values().stream()
+        .flatMap(List::stream)
+        .gather(Gatherers.windowFixed(MAX_ROUND_SEGMENT_COUNT))
+        .forEach(
+            segments ->
+                context
+                    .loop()
+                    .executeInGroup(SchedulingGroup.TAIL, () -> startRound(segments, zoneIndex)));
+  }
+
+  private void startRound(List<Replica> segments, int zoneIndex) {
+    Round round = new Round(zoneIndex);
+    for (Replica segment : segments) {
       if (hasTruncatedRecords(segment)) {
         round.addSegment(segment);
       } else {
@@ -123,6 +175,7 @@ public final class RecordReleaser {
       }
     }
     round.sendRequests();
+    scheduleRounds();
   }
 
   /** One segment in a round. */
@@ -149,10 +202,14 @@ public final class RecordReleaser {
 
     private final Set<String> agreeingNodeIds = new HashSet<>();
 
-    /** Random, because a voter may lack a cursor until anti-entropy has copied it. */
-    private final int zoneOffset = context.loop().getRandom().nextInt(state.zones().size());
+    /** The zone whose voter supplies a log's cursors, if it is responsive. */
+    private final int firstZoneIndex;
 
     private int pendingRequestCount;
+
+    Round(int firstZoneIndex) {
+      this.firstZoneIndex = firstZoneIndex;
+    }
 
     void addSegment(Replica segment) {
       QuorumLogId id = segment.getId();
@@ -174,7 +231,7 @@ public final class RecordReleaser {
       }
       requireNonNull(releasesByPartition.get(id.partition())).add(release);
       if (hasConsumer) {
-        addNode(sourceIds.get(zoneOffset % sourceIds.size())).add(release);
+        addNode(sourceIds.getFirst()).add(release);
       } else {
         release.limit = new ReleaseLimits.Limit(Long.MAX_VALUE);
       }
@@ -195,7 +252,9 @@ public final class RecordReleaser {
     }
 
     private List<String> listResponsiveVoters(int partition) {
-      return state.getMembership(partition).members().stream()
+      List<Member> members = new ArrayList<>(state.getMembership(partition).members());
+      Collections.rotate(members, -firstZoneIndex);
+      return members.stream()
           .filter(Member::isVoter)
           .map(Member::nodeId)
           .filter(nodeId -> isOwnNode(nodeId) || getChannel(nodeId).isResponsive())

@@ -107,6 +107,17 @@ public final class Route {
     return zoneMask;
   }
 
+  /** Returns a mask of the zones whose voter's channel {@link NodeChannel#isConnecting}. */
+  public int getConnectingZones() {
+    update();
+    int zoneMask = 0;
+    for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
+      NodeChannel channel = channels[zoneIndex];
+      zoneMask |= channel != null && channel.isConnecting() ? 1 << zoneIndex : 0;
+    }
+    return zoneMask;
+  }
+
   /** Returns a mask of the zones whose voter's channel has not failed, even if it is silent. */
   public int getConnectedZones() {
     return selectConnectedZones(/* requiresSpace= */ false);

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,10 @@ public final class AffinityPlacement implements Placement, Watcher {
   private final Set<String> declaredNodeIds = new LinkedHashSet<>();
   private List<String> reservedNodeIds = List.of();
   private int preferredPartition = -1;
+
+  /** Shared by all opens while the preferred partition is unusable, to bound the connections. */
+  private int fallbackPartition = -1;
+
   private long previousPayloadBytes;
   private long measuredKibPerSecond;
   private LongSummaryStatistics incarnations = new LongSummaryStatistics();
@@ -89,7 +94,14 @@ public final class AffinityPlacement implements Placement, Watcher {
       declareLoad();
       nextPollTick = drawPollTick();
     }
-    return isUsable(preferredPartition) ? preferredPartition : metadataLogId.partition();
+    if (mayBeUsable(preferredPartition)) {
+      fallbackPartition = -1;
+      return preferredPartition;
+    }
+    if (fallbackPartition < 0 || !mayBeUsable(fallbackPartition)) {
+      fallbackPartition = metadataLogId.partition();
+    }
+    return fallbackPartition;
   }
 
   @Override
@@ -174,11 +186,24 @@ public final class AffinityPlacement implements Placement, Watcher {
     return !cluster.getAppendRoute(partition).intersectsEveryQuorum(findFailedZones(partition));
   }
 
+  /** A starting process is short of CPU time, so its first handshakes are often overdue. */
+  private boolean mayBeUsable(int partition) {
+    int failedZones =
+        findFailedZones(
+            partition, route -> route.getResponsiveZones() | route.getConnectingZones());
+    return !cluster.getAppendRoute(partition).intersectsEveryQuorum(failedZones);
+  }
+
   /** Returns the mask of the zones whose voter is silent, missing, down, full or draining. */
   private int findFailedZones(int partition) {
+    return findFailedZones(partition, Route::getResponsiveZones);
+  }
+
+  private int findFailedZones(int partition, ToIntFunction<Route> selectResponsiveZones) {
     Route appendRoute = cluster.getAppendRoute(partition);
     int responsiveZones =
-        appendRoute.getResponsiveZones() & cluster.getControlRoute(partition).getResponsiveZones();
+        selectResponsiveZones.applyAsInt(appendRoute)
+            & selectResponsiveZones.applyAsInt(cluster.getControlRoute(partition));
     int allZones = (1 << appendRoute.getZoneCount()) - 1;
     return (allZones & ~responsiveZones) | findZones(partition, nodeId -> !isWorking(nodeId));
   }

@@ -257,6 +257,15 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
 
   /** Queries the log again, unless a query is running. */
   void refreshView() {
+    queryLog(createGoal());
+  }
+
+  /** R15: confirms the tombstone generation, for which the metadata log's quorum suffices. */
+  void renewView() {
+    queryLog(LogQuery.Goal.ofEnd(0).withArchives(this::containsNextSequence));
+  }
+
+  private void queryLog(LogQuery.Goal goal) {
     if (runningQuery != null || scope.isEnded()) {
       return;
     }
@@ -264,7 +273,7 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     service.queryLogForStream(
         query,
         name,
-        createGoal(),
+        goal,
         result -> {
           query.end();
           handleQueryResult(result);

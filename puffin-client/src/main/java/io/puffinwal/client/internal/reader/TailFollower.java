@@ -161,7 +161,7 @@ final class TailFollower {
     } else if (renewalTick == 0) {
       renewalTick = cluster.getTick() + drawRenewalDelayTicks();
     } else if (cluster.getTick() >= renewalTick && !scope.isEnded()) {
-      stream.refreshView();
+      stream.renewView();
     }
   }
 
