@@ -1,6 +1,7 @@
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.Wire;
+import io.puffinwal.protocol.message.Forward;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
@@ -150,7 +151,10 @@ final class ClientCounters {
 
     private void countMessage(String direction, long requestId, Message message) {
       Frames.writeFrame(encodingBuffer.clear(), requestId, message);
-      countFrame(direction, message.getType(), encodingBuffer.readableBytes());
+      // A forwarded request counts under its own type.
+      Message request =
+          message instanceof Forward forward ? forward.request().decodeRequest() : message;
+      countFrame(direction, request.getType(), encodingBuffer.readableBytes());
     }
 
     private void countEncodedFrames(ByteBuf frames) {

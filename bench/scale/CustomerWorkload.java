@@ -5,6 +5,7 @@ import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.ClientSettings;
+import io.puffinwal.client.internal.cluster.ForwardingSettings;
 import io.puffinwal.client.internal.core.ClientCore;
 import io.puffinwal.protocol.message.Hello;
 import java.time.Duration;
@@ -158,6 +159,12 @@ final class CustomerWorkload {
 
   private PuffinClient createClient(int zoneIndex, String writerRole, String readerRole) {
     String zone = options.getBoolean("setZone", true) ? Character.toString('a' + zoneIndex) : "";
+    ForwardingSettings defaults = ForwardingSettings.DEFAULT;
+    var forwarding =
+        new ForwardingSettings(
+            options.getInt("maxDirectNodesPerZone", defaults.maxDirectNodesPerZone()),
+            options.getInt("homeNodes", defaults.homeNodeCount()),
+            defaults.idleTimeout());
     var settings =
         new ClientSettings(
             environment.listEndpoints(),
@@ -175,7 +182,8 @@ final class CustomerWorkload {
             64 << 20,
             4 << 20,
             64 << 20,
-            PlacementPolicy.AFFINITY);
+            PlacementPolicy.AFFINITY,
+            forwarding);
     List<ClientCore.Transport> transports =
         environment.createTransports(zoneIndex, writerRole, readerRole);
     return new ClientCore(transports.subList(0, 1), transports.subList(1, 2), 1, settings);

@@ -107,7 +107,7 @@ final class SimulatedScale implements CustomerWorkload.Environment, SimulatedNet
 
   @Override
   public void observeDelivery(Delivery delivery) {
-    Host sender = delivery.sender().getHost();
+    Host sender = delivery.connection().getPeerProcess().getHost();
     Host receiver = delivery.receiver().getHost();
     if (receiver.isStorageNode()) {
       receivedCountByNode.computeIfAbsent(receiver, _ -> new long[1])[0]++;

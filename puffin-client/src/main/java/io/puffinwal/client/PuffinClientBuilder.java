@@ -2,6 +2,7 @@ package io.puffinwal.client;
 
 import io.puffinwal.client.internal.callback.QueuedClient;
 import io.puffinwal.client.internal.cluster.ClientSettings;
+import io.puffinwal.client.internal.cluster.ForwardingSettings;
 import io.puffinwal.client.internal.core.ClientCore;
 import io.puffinwal.client.internal.core.ThreadedClient;
 import io.puffinwal.protocol.Limits;
@@ -33,6 +34,7 @@ public final class PuffinClientBuilder {
   private @Nullable String zone;
   private Duration operationTimeout = Duration.ofSeconds(10);
   private Duration outcomeRetention = Duration.ofDays(1);
+  private ForwardingSettings forwarding = ForwardingSettings.DEFAULT;
   private int maxEntryItemCount = 512;
   private Map<String, Long> firstSequences = Map.of();
   private Map<String, Long> lastSourceEpochs = Map.of();
@@ -317,6 +319,18 @@ public final class PuffinClientBuilder {
     return this;
   }
 
+  /**
+   * For simulation: forwards the calls to each zone with more than {@code maxDirectNodesPerZone}
+   * nodes through {@code homeNodeCount} of them, and closes its idle connections.
+   */
+  public PuffinClientBuilder setForwarding(
+      int maxDirectNodesPerZone, int homeNodeCount, Duration idleTimeout) {
+    checkMinimum("homeNodeCount", homeNodeCount, 1);
+    checkMinimum("idleTimeout in seconds", idleTimeout.toSeconds(), 2);
+    forwarding = new ForwardingSettings(maxDirectNodesPerZone, homeNodeCount, idleTimeout);
+    return this;
+  }
+
   private PuffinClient applyCallbackExecutor(PuffinClient client) {
     return callbackExecutor == null
         ? client
@@ -340,7 +354,8 @@ public final class PuffinClientBuilder {
         maxPendingBytes,
         readAheadBytes,
         (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16),
-        placementPolicy);
+        placementPolicy,
+        forwarding);
   }
 
   private static void checkMinimum(String name, long value, long minimum) {

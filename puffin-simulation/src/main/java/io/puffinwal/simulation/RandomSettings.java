@@ -48,6 +48,10 @@ final class RandomSettings {
         .setMaxEntryItemCount(random.pickInt(1, 4, 16, 512))
         .setPlacementPolicy(
             random.drawChance(0.8) ? PlacementPolicy.AFFINITY : PlacementPolicy.HASH);
+    // The seeds' zones have up to three nodes, which the default would count as small.
+    if (random.drawChance(0.7)) {
+      builder.setForwarding(1, random.pickInt(1, 2), drawDuration(random, 2000, 20_000));
+    }
   }
 
   private static StoreSettings drawStoreSettings(RandomSource random, SeedProfile profile) {

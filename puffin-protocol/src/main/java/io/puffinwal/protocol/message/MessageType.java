@@ -74,6 +74,11 @@ public enum MessageType {
   RENEW_LEASES(123, Right.WRITE_ANY),
   OPEN_SEGMENTS(124, Right.NONE),
 
+  /** The target checks the caller's right to the enclosed request. */
+  FORWARD(170, Right.CONNECT),
+  FORWARDED_REQUEST(171, Right.PEER),
+  FORWARD_FAILURE(172, Right.NONE),
+
   // Codes 40-59: node reports and administration.
   GET_NODE_REPORT(41, Right.CONNECT),
   PROBE_NODE(42, Right.PEER),

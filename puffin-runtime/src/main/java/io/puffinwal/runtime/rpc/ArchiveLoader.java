@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
  * that may store an archive once, and the caller retries with a newer entry. Not thread-safe.
  */
 public final class ArchiveLoader {
-  private final Function<String, @Nullable NodeChannel> channels;
+  private final Function<String, @Nullable RequestChannel> channels;
   private final QuorumLogId metadataLogId;
   private final List<String> nodeIds = new ArrayList<>();
 
   /** {@code channels} returns the channel to a node id, or null to omit that node. */
   public ArchiveLoader(
-      ClusterState state, LogName name, Function<String, @Nullable NodeChannel> channels) {
+      ClusterState state, LogName name, Function<String, @Nullable RequestChannel> channels) {
     this.channels = channels;
     metadataLogId = state.getMetadataLogId(name);
     Membership membership = state.getMembership(metadataLogId.partition());
@@ -65,7 +65,7 @@ public final class ArchiveLoader {
       return;
     }
     int nodeIndex = (firstNodeIndex + failureCount) % nodeIds.size();
-    NodeChannel channel = channels.apply(nodeIds.get(nodeIndex));
+    RequestChannel channel = channels.apply(nodeIds.get(nodeIndex));
     if (channel == null || !channel.isResponsive()) {
       loadArchives(entry, isRequired, firstNodeIndex, failureCount + 1, onDone);
       return;

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** The {@link NodeChannel}s to all registered nodes, created on demand. Not thread-safe. */
@@ -30,6 +31,9 @@ public final class NodePool {
   private final Map<String, Map<TrafficClass, NodeChannel>> channelsByNodeId =
       new LinkedHashMap<>();
 
+  private final Map<String, CallChannel> callChannelsByNodeId = new LinkedHashMap<>();
+
+  private ForwardingPolicy forwarding = new ForwardingPolicy() {};
   private ClusterState state;
   private long queueBudgetBytes = MIN_QUEUE_BUDGET_BYTES;
   private boolean isClosed;
@@ -40,6 +44,11 @@ public final class NodePool {
     this.state = state;
     this.listener = listener;
     ticker = loop.schedulePeriodically(NodeChannel.TICK, this::advanceTick);
+  }
+
+  /** Precedes the first {@link #getCallChannel}. Without it, all calls are direct. */
+  public void setForwardingPolicy(ForwardingPolicy policy) {
+    forwarding = policy;
   }
 
   /** Raises the memory that all send queues share. Ignores a lower {@code byteCount}. */
@@ -56,6 +65,7 @@ public final class NodePool {
       channel.limitQueue(freeBytes);
       channel.advanceTick();
     }
+    List.copyOf(callChannelsByNodeId.values()).forEach(CallChannel::advanceTick);
     startNextRenewal(channels);
   }
 
@@ -99,6 +109,32 @@ public final class NodePool {
         .computeIfAbsent(trafficClass, key -> createChannel(nodeId, node.address(), trafficClass));
   }
 
+  /** Like {@link #getChannel}, for control calls that may be forwarded. */
+  public CallChannel getCallChannel(String nodeId) {
+    CallChannel existing = callChannelsByNodeId.get(nodeId);
+    if (existing != null) {
+      return existing;
+    }
+    NodeChannel direct = getChannel(nodeId, TrafficClass.CONTROL);
+    NodeInfo node = state.nodes().get(nodeId);
+    if (node == null || isClosed) {
+      return new CallChannel(direct, "", new ForwardingPolicy() {});
+    }
+    return callChannelsByNodeId.computeIfAbsent(
+        nodeId, key -> new CallChannel(direct, node.zone(), forwarding));
+  }
+
+  /** Returns true if calls to the node justify a connection of their own. */
+  public boolean prefersDirect(String nodeId) {
+    NodeInfo node = state.nodes().get(nodeId);
+    return node == null || forwarding.prefersDirect(nodeId, node.zone());
+  }
+
+  /** Returns the channel of {@code trafficClass} if {@link #prefersDirect}, else that of calls. */
+  public RequestChannel getRequestChannel(String nodeId, TrafficClass trafficClass) {
+    return prefersDirect(nodeId) ? getChannel(nodeId, trafficClass) : getCallChannel(nodeId);
+  }
+
   /** Closes the channels to nodes that have been removed or have another address. */
   public void updateState(ClusterState newState) {
     ClusterState previous = state;
@@ -117,7 +153,13 @@ public final class NodePool {
         channel.setNodeRetired(false);
       }
     }
+    List<CallChannel> obsoleteCalls =
+        obsolete.stream()
+            .map(channel -> callChannelsByNodeId.remove(channel.getNodeId()))
+            .filter(Objects::nonNull)
+            .toList();
     obsolete.forEach(NodeChannel::close);
+    obsoleteCalls.forEach(CallChannel::close);
     restarted.forEach(NodeChannel::handleNodeRestart);
     if (newState.nodes().values().stream()
         .anyMatch(node -> node.condition() == NodeInfo.Condition.DOWN)) {
@@ -164,6 +206,7 @@ public final class NodePool {
     isClosed = true;
     ticker.cancel();
     listChannels().forEach(NodeChannel::close);
+    List.copyOf(callChannelsByNodeId.values()).forEach(CallChannel::close);
   }
 
   private NodeChannel createChannel(String nodeId, String address, TrafficClass trafficClass) {

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.ForwardedRequest;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.IdentifyPeer;
 import io.puffinwal.protocol.message.Message;
@@ -57,6 +58,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean isReadEnabled = true;
   private boolean hasYielded;
   private boolean isBetweenNodes;
+  private boolean hasForwardedRequests;
   private boolean isAppendAllowed = true;
   private boolean isFlushScheduled;
   private boolean isClosed;
@@ -98,9 +100,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.trafficClass = trafficClass;
   }
 
-  /** Connections between nodes have none, because appends may be waiting for a join's reads. */
+  /**
+   * Connections between nodes have none, because appends may be waiting for a join's reads, unless
+   * they carry the requests of clients.
+   */
   boolean hasControlBudget() {
-    return !isBetweenNodes
+    return (!isBetweenNodes || hasForwardedRequests)
         && (trafficClass == TrafficClass.CONTROL || (!isAppendAllowed && trafficClass.isAppend()));
   }
 
@@ -402,6 +407,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (isClosed || listener == null || loop.isStopped()) {
       return;
     }
+    hasForwardedRequests |= message instanceof ForwardedRequest request && !request.isPeer();
     if (isIncoming && message instanceof Hello hello) {
       setTrafficClass(hello.trafficClass());
     }

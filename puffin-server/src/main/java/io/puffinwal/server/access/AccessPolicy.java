@@ -34,6 +34,12 @@ public interface AccessPolicy {
         .formatted(principal);
   }
 
+  /** Returns the cause of the refusal of a principal without the right {@code CONNECT}. */
+  static String describeMissingRule(@Nullable String principal) {
+    return "Permission denied: principal=%s has no rights. Add it to the nodes' access rules."
+        .formatted(principal);
+  }
+
   /** Returns the principals with a {@code consume} rule that covers {@code logPrefix}. */
   default List<String> listConsumingPrincipals(String logPrefix) {
     return List.of();

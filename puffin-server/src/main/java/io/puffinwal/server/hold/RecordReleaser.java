@@ -12,8 +12,8 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ReleaseLimits;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.SchedulingGroup;
-import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.runtime.rpc.RequestChannel;
 import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -265,8 +265,8 @@ public final class RecordReleaser {
       return nodeId.equals(context.table().getNodeId());
     }
 
-    private NodeChannel getChannel(String nodeId) {
-      return context.peers().getChannel(nodeId, TrafficClass.CONTROL);
+    private RequestChannel getChannel(String nodeId) {
+      return context.peers().getRequestChannel(nodeId, TrafficClass.CONTROL);
     }
 
     void sendRequests() {

@@ -90,9 +90,9 @@ public final class QuorumRequest {
       if (member.nodeId().equals(context.table().getNodeId())) {
         pendingCount++;
         localHandler.accept(onResponse);
-      } else if (context.peers().getChannel(member.nodeId(), trafficClass).isResponsive()) {
+      } else if (context.peers().getRequestChannel(member.nodeId(), trafficClass).isResponsive()) {
         pendingCount++;
-        context.requestPeer(member.nodeId(), trafficClass, request, onResponse);
+        context.callNode(member.nodeId(), trafficClass, request, onResponse);
       }
     }
     finishStep();

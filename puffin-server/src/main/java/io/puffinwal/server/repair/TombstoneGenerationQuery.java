@@ -7,10 +7,13 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.quorum.VoteCounter;
 import io.puffinwal.server.replica.NodeContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * R15: raises this node's tombstone generation to that of every voter of one partition. It then
@@ -55,12 +58,20 @@ final class TombstoneGenerationQuery {
         String nodeId = member.nodeId();
         if (!nodeId.equals(context.table().getNodeId()) && (member.isVoter() || !hasQuorum)) {
           pendingCount++;
-          voterRequests.sendRequest(
-              nodeId, request, response -> handleResponse(counter, nodeId, response));
+          sendRequest(nodeId, response -> handleResponse(counter, nodeId, response));
         }
       }
     }
     finishStep(counter);
+  }
+
+  private void sendRequest(String nodeId, Consumer<Message> callback) {
+    NodePool peers = context.peers();
+    if (!peers.prefersDirect(nodeId) && peers.getCallChannel(nodeId).isResponsive()) {
+      context.callNode(nodeId, TrafficClass.BULK, request, callback);
+    } else {
+      voterRequests.sendRequest(nodeId, request, callback);
+    }
   }
 
   private void handleResponse(VoteCounter<Long> counter, String nodeId, Message response) {

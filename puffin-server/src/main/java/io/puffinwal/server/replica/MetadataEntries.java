@@ -38,7 +38,7 @@ public final class MetadataEntries {
         nodeId ->
             nodeId.equals(context.table().getNodeId())
                 ? null
-                : context.peers().getChannel(nodeId, TrafficClass.BULK));
+                : context.peers().getRequestChannel(nodeId, TrafficClass.BULK));
   }
 
   /**

@@ -19,6 +19,14 @@ public record NodeContext(
     TailReader tails,
     NodeMetrics metrics) {
 
+  /** Like {@link #requestPeer}, for a forwardable request to a node of any partition. */
+  public void callNode(
+      String nodeId, TrafficClass trafficClass, Message request, Consumer<Message> callback) {
+    peers
+        .getRequestChannel(nodeId, trafficClass)
+        .request(request, NodePool.PEER_REQUEST_TIMEOUT, callback);
+  }
+
   /** Asks a peer about its protocol state. {@code callback} receives the response or a failure. */
   public void requestPeer(
       String nodeId, TrafficClass trafficClass, Message request, Consumer<Message> callback) {

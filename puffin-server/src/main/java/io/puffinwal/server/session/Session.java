@@ -15,6 +15,9 @@ public interface Session {
   /** Sends {@code response}, unless {@code requestId} is 0 or the session is closed. */
   void respond(long requestId, Message response);
 
+  /** Like {@link #respond}, for a response that the audit log and the metrics already have. */
+  void relayResponse(long requestId, Message response);
+
   /** Sends {@code notice} with request id 0, unless the session is closed. */
   void sendNotice(Message notice);
 

@@ -23,21 +23,29 @@ public final class SessionAudit {
   private static final int MAX_TEXT_LENGTH = 1024;
 
   private final Consumer<AuditEntry> auditLog;
-  private final Connection connection;
+  private final @Nullable String principal;
   private final String address;
   private final Map<Long, Message> pendingChanges = new LinkedHashMap<>();
   private @Nullable Message currentRequest;
 
   public SessionAudit(Consumer<AuditEntry> auditLog, Connection connection) {
+    this(auditLog, connection.getPrincipal(), connection.getRemoteHost());
+  }
+
+  private SessionAudit(Consumer<AuditEntry> auditLog, @Nullable String principal, String address) {
     this.auditLog = auditLog;
-    this.connection = connection;
-    address = connection.getRemoteHost();
+    this.principal = principal;
+    this.address = address;
+  }
+
+  /** Returns the audit of a caller whose request this connection has forwarded. */
+  SessionAudit createCallerAudit(@Nullable String callerPrincipal, String callerAddress) {
+    return new SessionAudit(auditLog, callerPrincipal, callerAddress);
   }
 
   /** Records {@code event}, where {@code result} is a code of the protocol or {@code "unknown"}. */
   public void recordEvent(String event, Object result, Map<String, ?> details) {
-    auditLog.accept(
-        new AuditEntry(event, connection.getPrincipal(), address, formatName(result), details));
+    auditLog.accept(new AuditEntry(event, principal, address, formatName(result), details));
   }
 
   /** Precedes the handler of {@code request}. */

@@ -5,6 +5,7 @@ import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ClientGroup;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.ForwardedRequest;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.IdentifyClient;
@@ -102,6 +103,12 @@ public final class SessionManager {
                 .getConfirmedState()
                 .describeChanges(
                     (GetClusterDelta) request, response -> session.respond(requestId, response)));
+    dispatcher.register(
+        MessageType.FORWARDED_REQUEST,
+        ForwardedRequest.class,
+        (session, requestId, request) ->
+            ForwardedSession.executeRequest(
+                session, requestId, request, dispatcher, this.accessPolicy, registeredNodeIds));
     new SlowLogService(loop, sessions).registerHandlers(dispatcher);
     cluster.addListener(state -> closeOlderSessions(state.featureLevel()));
     cluster.addListener(this::closeSessionsOfRemovedNodes);
@@ -339,8 +346,7 @@ public final class SessionManager {
       } else if (!rights.isAllowed(MessageType.Right.CONNECT, null)) {
         refuseHello(
             Failure.Code.PERMISSION_DENIED,
-            "Permission denied: principal=%s has no rights. Add it to the nodes' access rules."
-                .formatted(connection.getPrincipal()));
+            AccessPolicy.describeMissingRule(connection.getPrincipal()));
       } else {
         isAccepted = true;
         release = new Release(release.version(), hello.maxVersion());
@@ -463,6 +469,11 @@ public final class SessionManager {
         dispatcher.countFailure(failure.code());
       }
       audit.recordResponse(requestId, response);
+      relayResponse(requestId, response);
+    }
+
+    @Override
+    public void relayResponse(long requestId, Message response) {
       if (requestId != 0 && !isClosed) {
         account.sendMessage(requestId, response);
       }

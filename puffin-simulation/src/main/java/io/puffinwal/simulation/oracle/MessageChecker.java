@@ -15,6 +15,8 @@ import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.CompleteTail;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.FetchTail;
+import io.puffinwal.protocol.message.Forward;
+import io.puffinwal.protocol.message.ForwardFailure;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.GetClusterState;
@@ -94,6 +96,8 @@ final class MessageChecker implements SimulatedNetwork.Observer {
         Invariant.FEATURE_LEVEL,
         "A message was sent below its feature level:",
         message.getType());
+    oracle.countPathIf(delivery.envelope() != null, RarePath.REQUEST_FORWARDED);
+    oracle.countPathIf(message instanceof ForwardFailure, RarePath.FORWARDER_LACKS_LINK);
     if (message instanceof Failure failure) {
       oracle.countPathIf(
           failure.code() == Failure.Code.WRONG_IDENTITY, RarePath.WRONG_NODE_REACHED);
@@ -223,8 +227,10 @@ final class MessageChecker implements SimulatedNetwork.Observer {
 
   @Override
   public void observeSend(SimulatedConnection connection, long requestId, Message message) {
+    Message request =
+        message instanceof Forward forward ? forward.request().decodeRequest() : message;
     // A recovery epoch is no open, so it must explain no fenced writer.
-    if (message instanceof Seal seal
+    if (request instanceof Seal seal
         && seal.reservedEnd() == 0
         && !seal.id().name().isRegister()
         && (seal.id().isMetadataLog() || !RecoveryEpochs.isRecoveryEpoch(seal.epoch()))) {

@@ -2,18 +2,24 @@ package io.puffinwal.simulation.runtime;
 
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.message.AppendFrame;
+import io.puffinwal.protocol.message.EncodedRequest;
 import io.puffinwal.protocol.message.FetchTail;
+import io.puffinwal.protocol.message.ForwardedRequest;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.QuorumLogRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A decoded frame that has arrived at a process.
  *
- * @param message its record batches are valid only until the frame has been handled
+ * @param sender for a forwarded request, its caller
+ * @param message for a forwarded request, the enclosed one; its record batches are valid only until
+ *     the frame has been handled
  * @param connection the receiving end
+ * @param envelope the frame's message if the request was forwarded
  */
 public record Delivery(
     SimulatedProcess sender,
@@ -21,7 +27,8 @@ public record Delivery(
     SimulatedConnection connection,
     long requestId,
     Message message,
-    int frameBytes) {
+    int frameBytes,
+    @Nullable ForwardedRequest envelope) {
 
   /** Returns the message's type or, for an abbreviation of appends, their type. */
   public MessageType getProtocolType() {
@@ -46,12 +53,27 @@ public record Delivery(
 
   /** Returns a task that delivers {@code replacement} in place of the frame's message. */
   public Runnable captureReplay(Message replacement) {
-    byte[] frame = Wire.encode(out -> Frames.writeFrame(out, requestId, replacement));
+    Message frameMessage =
+        envelope == null
+            ? replacement
+            : new ForwardedRequest(
+                envelope.hasPrincipal(),
+                envelope.principal(),
+                envelope.host(),
+                envelope.isPeer(),
+                EncodedRequest.encodeRequest(replacement));
+    byte[] frame = Wire.encode(out -> Frames.writeFrame(out, requestId, frameMessage));
     return () -> connection.replayFrame(frame.clone());
   }
 
   @Override
   public String toString() {
-    return sender + " > " + receiver + " #" + requestId + " " + message;
+    return sender
+        + " > "
+        + receiver
+        + " #"
+        + requestId
+        + (envelope == null ? " " : " forwarded ")
+        + message;
   }
 }

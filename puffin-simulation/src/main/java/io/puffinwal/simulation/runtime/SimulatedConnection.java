@@ -3,6 +3,9 @@ package io.puffinwal.simulation.runtime;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.message.Forward;
+import io.puffinwal.protocol.message.ForwardedRequest;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -104,6 +107,10 @@ public final class SimulatedConnection implements Connection {
 
   public SimulatedProcess getProcess() {
     return process;
+  }
+
+  public SimulatedProcess getPeerProcess() {
+    return peer.process;
   }
 
   public TrafficClass getTrafficClass() {
@@ -343,6 +350,23 @@ public final class SimulatedConnection implements Connection {
     scheduleNextArrival();
   }
 
+  /** Faults and the oracle treat a forwarder as part of the network. */
+  private Delivery createDelivery(long requestId, Message message, int frameBytes) {
+    if (message instanceof Forward) {
+      network.callerByHostName.put(getRemoteHost(), peer.process);
+    } else if (message instanceof ForwardedRequest envelope) {
+      SimulatedProcess caller =
+          network.callerByHostName.getOrDefault(envelope.host(), peer.process);
+      try {
+        Message request = envelope.request().decodeRequest();
+        return new Delivery(caller, process, this, requestId, request, frameBytes, envelope);
+      } catch (MalformedDataException e) {
+        // The receiver must refuse it.
+      }
+    }
+    return new Delivery(peer.process, process, this, requestId, message, frameBytes, null);
+  }
+
   private void deliverFrame(byte[] bytes, boolean isInOrder) {
     if (isClosed || !(isInOrder || hasHandshake)) {
       return;
@@ -359,8 +383,7 @@ public final class SimulatedConnection implements Connection {
     Frames.readFrame(
         buffer,
         (requestId, message) -> {
-          Delivery delivery =
-              new Delivery(peer.process, process, this, requestId, message, bytes.length);
+          Delivery delivery = createDelivery(requestId, message, bytes.length);
           if (isInOrder && network.isDropped(delivery)) {
             hasIrregularFrames = true;
             scheduler.writeTrace("dropped:", delivery);

@@ -42,6 +42,10 @@ public final class SimulatedNetwork {
   final RandomSource random;
   final List<Observer> observers = new ArrayList<>();
   final ByteBuf encodingBuffer = Unpooled.buffer();
+
+  /** The process of each host that has last asked a node to forward a request. */
+  final Map<String, SimulatedProcess> callerByHostName = new HashMap<>();
+
   private final Map<String, Listener> listenerByAddress = new HashMap<>();
   private final Map<Host, Map<String, String>> aliasesByHost = new HashMap<>();
   private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.ForwardingSettings;
 import io.puffinwal.client.internal.cluster.ReadWindow;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
@@ -64,7 +65,8 @@ class ClusterViewTest extends MetadataFixture {
             1 << 20,
             1 << 20,
             1 << 20,
-            PlacementPolicy.HASH);
+            PlacementPolicy.HASH,
+            ForwardingSettings.DEFAULT);
     view =
         new ClusterView(
             loop,

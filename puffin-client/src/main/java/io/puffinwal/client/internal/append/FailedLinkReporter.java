@@ -65,10 +65,12 @@ final class FailedLinkReporter implements Watcher {
     Report report = new Report();
     for (AppendStream stream : streams) {
       if (!stream.getSlots().isEmpty()) {
+        retainConnections(stream.getRoute());
         report.collectLinks(stream.getRoute(), /* addsReceivers= */ true);
       }
     }
     for (int partition : suspendedCountBySegmentPartition.keySet()) {
+      retainConnections(cluster.getAppendRoute(partition));
       report.collectLinks(cluster.getAppendRoute(partition), /* addsReceivers= */ true);
     }
     for (int partition : suspendedCountByMetadataPartition.keySet()) {
@@ -79,6 +81,12 @@ final class FailedLinkReporter implements Watcher {
     // On an append connection, this does not replace the load declared on the control connection.
     DeclareLoad declaration = new DeclareLoad(0, 0, List.copyOf(report.nodeIds));
     report.receivers.forEach(channel -> channel.send(0, declaration));
+  }
+
+  /** An idle log's next append must need no handshake, and a failed link must stay known. */
+  private void retainConnections(Route route) {
+    route.markNeeded();
+    cluster.getControlRoute(route.getPartition()).markNeeded();
   }
 
   private final class Report {

@@ -2,8 +2,8 @@ package io.puffinwal.client.internal.clock;
 
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
-import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.cluster.VoterRoute;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Failure;
@@ -13,6 +13,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeTime;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.RequestChannel;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -32,7 +33,7 @@ public final class ClockQuery {
    *
    * @param scope fails if those voters refuse this client
    */
-  public record Target(Scope scope, QuorumLogId metadataLogId, Route route) {}
+  public record Target(Scope scope, QuorumLogId metadataLogId, VoterRoute<?> route) {}
 
   /** Also bounds the error that a pause or a jump during a request can cause. */
   private static final Duration MAX_ROUND_TRIP = Duration.ofSeconds(10);
@@ -47,7 +48,7 @@ public final class ClockQuery {
   private final ClusterClock clock;
   private final Runnable onConfirmed;
   private final Map<Integer, TimeSample> sampleByZone = new TreeMap<>();
-  private final Map<NodeChannel, Integer> pendingZoneByChannel = new LinkedHashMap<>();
+  private final Map<RequestChannel, Integer> pendingZoneByChannel = new LinkedHashMap<>();
   private final long maxDisagreementTicks;
   private long disagreementEndTick = Long.MAX_VALUE;
   private int roundNumber = 1;
@@ -70,7 +71,7 @@ public final class ClockQuery {
     RefusalCounter refusals = new RefusalCounter(target);
     for (int zoneIndex = 0; zoneIndex < target.route().getZoneCount() && !isFinished; zoneIndex++) {
       TimeSample sample = sampleByZone.get(zoneIndex);
-      NodeChannel channel = target.route().getChannel(zoneIndex);
+      RequestChannel channel = target.route().getChannel(zoneIndex);
       if (channel != null
           && (sample == null
               || now.computeMaxElapsedMillis(sample.sendTime()) > MAX_SAMPLE_AGE_MILLIS)
@@ -96,7 +97,7 @@ public final class ClockQuery {
   }
 
   private Consumer<Message> createResponseHandler(
-      NodeChannel channel, int zoneIndex, ClockReading sendTime, RefusalCounter refusals) {
+      RequestChannel channel, int zoneIndex, ClockReading sendTime, RefusalCounter refusals) {
     int responseRoundNumber = roundNumber;
     return response -> {
       if (isFinished || responseRoundNumber != roundNumber) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.runtime.rpc.CallChannel;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -47,8 +48,8 @@ public final class CallScheduler implements Watcher {
           .thenComparingLong(call -> call.ordinal);
 
   private final ClusterView cluster;
-  private final Map<Route, Set<Call>> callsByRoute = new LinkedHashMap<>();
-  private final Map<NodeChannel, SortedSet<Call>> waitingCallsByChannel = new LinkedHashMap<>();
+  private final Map<VoterRoute<?>, Set<Call>> callsByRoute = new LinkedHashMap<>();
+  private final Map<CallChannel, SortedSet<Call>> waitingCallsByChannel = new LinkedHashMap<>();
 
   /** In the order of their ticks. */
   private final Map<Call, Long> dueTickByCall = new LinkedHashMap<>();
@@ -63,7 +64,7 @@ public final class CallScheduler implements Watcher {
   }
 
   /** Returns true if the channel can take a request, and no call with precedence waits for it. */
-  public boolean canSend(NodeChannel channel, Call call) {
+  public boolean canSend(CallChannel channel, Call call) {
     SortedSet<Call> calls = waitingCallsByChannel.get(channel);
     return hasCapacity(channel)
         && (calls == null
@@ -72,16 +73,17 @@ public final class CallScheduler implements Watcher {
   }
 
   /** Returns true if a request gets a prompt answer: from the node, or the channel's refusal. */
-  private static boolean hasCapacity(NodeChannel channel) {
-    Failure failure = channel.getLastFailure();
+  private static boolean hasCapacity(CallChannel channel) {
+    NodeChannel path = channel.selectPath();
+    Failure failure = path.getLastFailure();
     return failure != null
         ? ClusterView.isPermanent(failure)
-        : channel.isResponsive()
-            && channel.getQueuedBytes() <= channel.getQueueLimitBytes()
+        : path.isResponsive()
+            && path.getQueuedBytes() <= path.getQueueLimitBytes()
             && channel.countPendingRequests() < MAX_PENDING_REQUEST_COUNT;
   }
 
-  public void addCall(Route route, Scope scope, Call call) {
+  public void addCall(VoterRoute<?> route, Scope scope, Call call) {
     resetPrecedence(call);
     call.operationOrdinal = scope.getRoot().getOperationOrdinal(call.ordinal);
     callsByRoute.computeIfAbsent(route, key -> new LinkedHashSet<>()).add(call);
@@ -97,14 +99,14 @@ public final class CallScheduler implements Watcher {
   }
 
   /** Reports that a request on {@code channel} has ended. */
-  public void handleResponse(NodeChannel channel) {
+  public void handleResponse(CallChannel channel) {
     if (waitingCallsByChannel.containsKey(channel)) {
       scheduleTask();
     }
   }
 
   /** The caller also ends its waits for channels. */
-  public void removeCall(Route route, Call call) {
+  public void removeCall(VoterRoute<?> route, Call call) {
     Set<Call> calls = callsByRoute.get(route);
     if (calls != null) {
       calls.remove(call);
@@ -132,7 +134,7 @@ public final class CallScheduler implements Watcher {
   }
 
   /** Returns the queue that the call has entered. Removing it from there ends the wait. */
-  public Set<Call> waitForChannel(NodeChannel channel, Call call) {
+  public Set<Call> waitForChannel(CallChannel channel, Call call) {
     Set<Call> calls =
         waitingCallsByChannel.computeIfAbsent(
             channel, key -> new TreeSet<>(OLDEST_OPERATION_FIRST));
@@ -142,7 +144,7 @@ public final class CallScheduler implements Watcher {
 
   /** Must precede any other use of a route in a new state, which would consume its change. */
   void updateRoutes() {
-    for (Map.Entry<Route, Set<Call>> entry : callsByRoute.entrySet()) {
+    for (Map.Entry<VoterRoute<?>, Set<Call>> entry : callsByRoute.entrySet()) {
       if (entry.getKey().update()) {
         reroutedCalls.addAll(entry.getValue());
         scheduleTask();
@@ -183,7 +185,7 @@ public final class CallScheduler implements Watcher {
     if (!dueTickByCall.isEmpty() && dueTickByCall.values().iterator().next() <= cluster.getTick()) {
       hasResumed |= resumeFirstCall(dueTickByCall.keySet(), /* isTick= */ true);
     }
-    for (NodeChannel channel : List.copyOf(waitingCallsByChannel.keySet())) {
+    for (CallChannel channel : List.copyOf(waitingCallsByChannel.keySet())) {
       hasResumed |=
           hasCapacity(channel)
               && resumeFirstCall(

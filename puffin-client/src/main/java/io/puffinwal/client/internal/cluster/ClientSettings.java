@@ -26,4 +26,5 @@ public record ClientSettings(
     long maxPendingBytes,
     int readAheadBytes,
     int totalReadAheadBytes,
-    PlacementPolicy placementPolicy) {}
+    PlacementPolicy placementPolicy,
+    ForwardingSettings forwarding) {}

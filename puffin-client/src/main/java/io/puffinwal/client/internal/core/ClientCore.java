@@ -20,6 +20,7 @@ import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.AppendTimings;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.client.internal.cluster.HomeNodes;
 import io.puffinwal.client.internal.cluster.ReadWindow;
 import io.puffinwal.client.internal.consumer.ConsumerService;
 import io.puffinwal.client.internal.handover.HandoverScheduler;
@@ -30,7 +31,6 @@ import io.puffinwal.client.internal.reader.SharedReadState;
 import io.puffinwal.client.internal.reader.UnknownAppendTable;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import java.util.List;
@@ -134,10 +134,10 @@ public class ClientCore implements PuffinClient {
   @Override
   public CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix) {
     CompletableFuture<Void> warmUp = new WarmUp(this, scratchLogPrefix).runRounds();
-    pool.getShards().forEach(shard -> shard.connectNodes(TrafficClass.CONTROL));
+    pool.getShards().forEach(shard -> shard.openConnections(HomeNodes::connectCallPaths));
     for (ClientShard shard : getReaderPool().getShards()) {
-      shard.connectNodes(TrafficClass.CONTROL);
-      shard.connectNodes(TrafficClass.BULK);
+      shard.openConnections(HomeNodes::connectCallPaths);
+      shard.openConnections(HomeNodes::connectBulkChannels);
     }
     return warmUp;
   }

@@ -7,13 +7,13 @@ import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.client.internal.cluster.HomeNodes;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.client.internal.reader.SharedReadState;
 import io.puffinwal.client.internal.writer.PendingRelease;
 import io.puffinwal.client.internal.writer.WriteService;
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import java.util.UUID;
@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The deterministic client of one event loop. Its methods may be called from any thread. */
@@ -62,16 +63,12 @@ record ClientShard(
     return opened;
   }
 
-  /** Starts to connect to every node once the cluster state is known. */
-  void connectNodes(TrafficClass trafficClass) {
-    Runnable connect =
+  /** Runs {@code connect} on the event loop, once the cluster state is known. */
+  void openConnections(Consumer<HomeNodes> connect) {
+    dispatcher.tryExecute(
         () ->
-            cluster
-                .getState()
-                .nodes()
-                .keySet()
-                .forEach(nodeId -> cluster.getChannel(nodeId, trafficClass).connect());
-    dispatcher.tryExecute(() -> cluster.runWhenReady(new Scope(cause -> {}), connect));
+            cluster.runWhenReady(
+                new Scope(cause -> {}), () -> connect.accept(cluster.getHomeNodes())));
   }
 
   /** Returns the number of writers that are open or being opened. */

@@ -24,6 +24,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -48,6 +49,7 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(1);
   private static final int POLL_STEP_PERCENT = 3;
+  private static final int MAX_FALLBACK_CANDIDATE_COUNT = 64;
 
   /** A node is left if its delay is this multiple of that of another one in its zone. */
   private static final int SLOWNESS_FACTOR = 2;
@@ -99,9 +101,19 @@ public final class AffinityPlacement implements Placement, Watcher {
       return preferredPartition;
     }
     if (fallbackPartition < 0 || !mayBeUsable(fallbackPartition)) {
-      fallbackPartition = metadataLogId.partition();
+      fallbackPartition = findUsablePartition(metadataLogId.partition());
     }
     return fallbackPartition;
+  }
+
+  /** This client may reach the voters of {@code firstPartition} only through forwarders. */
+  private int findUsablePartition(int firstPartition) {
+    int partitionCount = cluster.getState().partitions().size();
+    return IntStream.range(0, Math.min(partitionCount, MAX_FALLBACK_CANDIDATE_COUNT))
+        .map(offset -> (firstPartition + offset) % partitionCount)
+        .filter(this::mayBeUsable)
+        .findFirst()
+        .orElse(firstPartition);
   }
 
   @Override
@@ -345,23 +357,46 @@ public final class AffinityPlacement implements Placement, Watcher {
         scheduleRetry();
       } else if (rules.permitsBalancing(ranking.lacksSpace(current), tick)
           && ranking.improvesBalance(current, best)) {
-        moveTo(best.partition());
+        connectAndMove(best.partition(), this::moveTo);
       }
     } else if (isLimited) {
-      reserveAndMove(destination.partition(), limits);
+      // All writers of a slow node poll at about the same time, but a node handles their
+      // declarations one at a time.
+      int partition = destination.partition();
+      reserveAndMove(
+          limits.listNewNodes(partition),
+          loads -> limits.permitsMove(partition, loads),
+          () -> {
+            rules.recordDelayMove(cluster.getTick());
+            leaveDegradedNode(partition);
+          });
     } else {
-      leaveDegradedNode(destination.partition());
+      connectAndMove(destination.partition(), this::leaveDegradedNode);
     }
   }
 
-  /**
-   * Declares the load to the destination first, and moves only if its responses are still within
-   * {@code limits}. All writers of a slow node poll at about the same time, but a node handles
-   * their declarations one at a time.
-   */
-  private void reserveAndMove(int partition, LoadLimits limits) {
+  /** A forwarded poll does not show that this client reaches a node, as its appends must. */
+  private void connectAndMove(int partition, IntConsumer move) {
+    List<String> nodeIds =
+        cluster.getState().getMembership(partition).members().stream()
+            .filter(Member::isVoter)
+            .map(Member::nodeId)
+            .filter(this::isWorking)
+            .filter(nodeId -> cluster.getChannel(nodeId, TrafficClass.CONTROL).isUnused())
+            .toList();
+    if (nodeIds.isEmpty()) {
+      move.accept(partition);
+    } else {
+      reserveAndMove(
+          nodeIds, loads -> loads.keySet().containsAll(nodeIds), () -> move.accept(partition));
+    }
+  }
+
+  /** Declares the load to {@code nodeIds} first, and moves only if their responses permit that. */
+  private void reserveAndMove(
+      List<String> nodeIds, Predicate<Map<String, NodeLoad>> permitsMove, Runnable move) {
     isPolling = true;
-    reservedNodeIds = limits.listNewNodes(partition);
+    reservedNodeIds = nodeIds;
     declaredNodeIds.addAll(reservedNodeIds);
     LoadPoll.start(
         cluster,
@@ -370,9 +405,8 @@ public final class AffinityPlacement implements Placement, Watcher {
         poll -> {
           isPolling = false;
           reservedNodeIds = List.of();
-          if (limits.permitsMove(partition, poll.getLoads())) {
-            rules.recordDelayMove(cluster.getTick());
-            leaveDegradedNode(partition);
+          if (permitsMove.test(poll.getLoads())) {
+            move.run();
           } else {
             scheduleRetry();
             declareLoad();
@@ -425,6 +459,7 @@ public final class AffinityPlacement implements Placement, Watcher {
   private void declareLoad() {
     Set<String> nodeIds = new LinkedHashSet<>(declaredNodeIds);
     declaredNodeIds.clear();
+    cluster.getHomeNodes().setAppendNodes(listTargets(preferredPartition));
     declaredNodeIds.addAll(listTargets(preferredPartition));
     declaredNodeIds.addAll(reservedNodeIds);
     nodeIds.addAll(declaredNodeIds);

@@ -37,8 +37,11 @@ public final class HashPlacement implements Placement {
       partitions = selectPartitions(state.partitions(), selectedCount, cluster.getSampleOffset());
     }
     int partition = partitions[Math.floorMod(metadataLogId.getStableHash(), partitions.length)];
-    Route route = cluster.getControlRoute(partition);
-    return route.isQuorum(route.getResponsiveZones()) ? partition : metadataLogId.partition();
+    Route route = cluster.getAppendRoute(partition);
+    boolean isUsable =
+        route.isQuorum(route.getResponsiveZones() | route.getConnectingZones())
+            && cluster.getCallRoute(partition).hasResponsiveQuorum();
+    return isUsable ? partition : metadataLogId.partition();
   }
 
   @Override

@@ -5,7 +5,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.DeclareLoad;
 import io.puffinwal.protocol.message.NodeLoad;
 import io.puffinwal.protocol.message.TrafficClass;
-import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.CallChannel;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,8 +43,9 @@ final class LoadPoll {
     LoadPoll poll = new LoadPoll();
     long startNanos = cluster.getLoop().getNanoTime();
     for (String nodeId : nodeIds) {
-      NodeChannel channel = cluster.getChannel(nodeId, TrafficClass.CONTROL);
-      if (channel.isResponsive()) {
+      CallChannel channel = cluster.getCallChannel(nodeId);
+      // Appends are never forwarded, so a node that answers only through a forwarder is of no use.
+      if (cluster.getChannel(nodeId, TrafficClass.CONTROL).isResponsive()) {
         poll.pendingCount++;
         channel.request(
             requestByNodeId.apply(nodeId),

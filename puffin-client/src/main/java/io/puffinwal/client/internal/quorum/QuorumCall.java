@@ -3,15 +3,16 @@ package io.puffinwal.client.internal.quorum;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.CallScheduler;
 import io.puffinwal.client.internal.cluster.ClusterView;
-import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.cluster.VoterRoute;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.EncodedRequest;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.RequestScope;
-import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.CallChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +59,7 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
 
   protected final ClusterView cluster;
   protected final Scope scope;
-  protected final Route route;
+  protected final VoterRoute<CallChannel> route;
   private final Class<R> responseClass;
   private final List<Slot> slots;
   private @Nullable RequestScope registration;
@@ -75,7 +76,7 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
     this.cluster = cluster;
     this.scope = scope;
     this.responseClass = responseClass;
-    route = cluster.getControlRoute(partition);
+    route = cluster.getCallRoute(partition);
     slots = new ArrayList<>(route.getZoneCount());
     for (int zoneIndex = 0; zoneIndex < route.getZoneCount(); zoneIndex++) {
       slots.add(new Slot());
@@ -221,7 +222,7 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
 
   private void sendRequest(int zoneIndex) {
     Slot slot = slots.get(zoneIndex);
-    NodeChannel channel = route.getChannel(zoneIndex);
+    CallChannel channel = route.getChannel(zoneIndex);
     Member member = route.getMembership().members().get(zoneIndex);
     boolean isAnswered =
         slot.vote != null && slot.vote.memberId() >= member.memberId() && !slot.isOutdated;
@@ -230,14 +231,19 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
     } else if (cluster.getCalls().canSend(channel, this)) {
       slot.stopWaiting();
       if (scope.requiresConfirmedConnections()
-          && !cluster.getContinuity().requestConfirmation(channel)) {
+          && !cluster.getContinuity().requestConfirmation(channel.selectPath())) {
         waitForConfirmation(zoneIndex, member, channel.getLastFailure());
         return;
       }
       slot.pendingMemberId = member.memberId();
       slot.isOutdated = false;
+      Message request = createRequest(zoneIndex);
+      if (scope.requiresConfirmedConnections() && !EncodedRequest.isForwardable(request)) {
+        throw new IllegalStateException(
+            "Request would bypass the confirmed connection: type=" + request.getType());
+      }
       channel.requestInOrder(
-          createRequest(zoneIndex),
+          request,
           timeout.multipliedBy(1L << Math.min(slot.failureCount, MAX_TIMEOUT_DOUBLINGS)),
           response -> {
             cluster.getCalls().handleResponse(channel);
@@ -271,7 +277,7 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
       return;
     }
     for (int zoneIndex = 0; zoneIndex < slots.size(); zoneIndex++) {
-      NodeChannel channel = route.getChannel(zoneIndex);
+      CallChannel channel = route.getChannel(zoneIndex);
       Failure failure = channel == null ? null : channel.getLastFailure();
       if (failure != null) {
         scope.recordProblem(failure.description());

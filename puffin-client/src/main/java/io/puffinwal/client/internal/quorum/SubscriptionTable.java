@@ -49,6 +49,7 @@ public final class SubscriptionTable implements Watcher {
       channels.get(nextPingIndex).expectMessage();
     }
     for (NodeChannel channel : channels) {
+      channel.markNeeded();
       if (!channel.isResponsive()) {
         // The answer to a ping may be queued behind a large push.
         notifySubscriptions(

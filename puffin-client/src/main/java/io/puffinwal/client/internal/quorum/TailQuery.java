@@ -15,7 +15,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.runtime.Backoff;
-import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.CallChannel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -196,9 +196,9 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
   }
 
   private void requestRelay(Vote<StatusResponse> vote) {
-    NodeChannel holder = route.getChannel(vote.zoneIndex());
+    CallChannel holder = route.getChannel(vote.zoneIndex());
     if (holder != null && vote.response().state().position().isAfter(commit)) {
-      holder.send(0, new CompleteTail(request.id()));
+      holder.sendOneWay(new CompleteTail(request.id()));
     }
   }
 }

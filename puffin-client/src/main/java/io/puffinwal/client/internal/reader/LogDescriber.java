@@ -2,7 +2,7 @@ package io.puffinwal.client.internal.reader;
 
 import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.internal.cluster.ClusterView;
-import io.puffinwal.client.internal.cluster.Route;
+import io.puffinwal.client.internal.cluster.VoterRoute;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.GetStatus;
@@ -12,7 +12,7 @@ import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
-import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.CallChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,12 +59,12 @@ final class LogDescriber {
 
   /** Returns a list that the responses update until the description is complete. */
   private List<LogDescription.Replica> describeReplicas(QuorumLogId id, long startSequence) {
-    Route route = cluster.getControlRoute(id.partition());
+    VoterRoute<CallChannel> route = cluster.getCallRoute(id.partition());
     List<LogDescription.Replica> replicas = new ArrayList<>();
     for (String zone : cluster.getState().zones()) {
       int zoneIndex = replicas.size();
       String nodeId = route.getMembership().members().get(zoneIndex).nodeId();
-      NodeChannel channel = route.getChannel(zoneIndex);
+      CallChannel channel = route.getChannel(zoneIndex);
       replicas.add(
           new LogDescription.Replica(
               zone, nodeId, LogDescription.ReplicaStatus.VACANT, 0, 0, 0, 0));

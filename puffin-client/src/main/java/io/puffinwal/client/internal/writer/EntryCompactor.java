@@ -110,7 +110,7 @@ final class EntryCompactor {
         loaded.segments().stream()
             .filter(segment -> !segment.isObsolete(entry.retainedSequence()))
             .filter(segment -> segment.isObsolete(truncationPoint))
-            .filter(segment -> cluster.getControlRoute(segment.partition()).hasResponsiveQuorum())
+            .filter(segment -> cluster.getCallRoute(segment.partition()).hasResponsiveQuorum())
             .limit(2 * RELEASE_INTERVAL)
             .toList();
     pendingCount = segments.size();

@@ -5,9 +5,11 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.clock.ClockQuery;
 import io.puffinwal.client.internal.clock.ClockReading;
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.consumer.ConsumerReset;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
+import io.puffinwal.client.internal.quorum.QuorumBackoff;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.client.internal.quorum.TailQuery;
@@ -25,11 +27,13 @@ import io.puffinwal.protocol.metadatalog.Creation;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Opening;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.runtime.Backoff;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -297,23 +301,47 @@ final class LogOpener {
           previous,
           tombstoneGeneration,
           end ->
-              new EntryCompactor(
-                      cluster,
-                      scope,
-                      metadataLogId,
-                      tombstoneGeneration,
-                      cleaner,
-                      createFirstEntry(previous, cleaner, end, opening),
-                      compacted -> commitEntry(compacted, donor.position().end() + 1))
-                  .start());
+              placeSegment(
+                  QuorumBackoff.createBackoff(),
+                  partition ->
+                      new EntryCompactor(
+                              cluster,
+                              scope,
+                              metadataLogId,
+                              tombstoneGeneration,
+                              cleaner,
+                              createFirstEntry(previous, cleaner, end, opening, partition),
+                              compacted -> commitEntry(compacted, donor.position().end() + 1))
+                          .start()));
+    }
+
+    /**
+     * Waits for the first handshakes with the segment's voters. Forwarded calls do not show that
+     * this client reaches them, and a segment that has pending records cannot move.
+     */
+    private void placeSegment(Backoff backoff, IntConsumer onPlaced) {
+      if (scope.isEnded()) {
+        return;
+      }
+      Route appendRoute =
+          cluster.getAppendRoute(context.placement().choosePartition(metadataLogId));
+      cluster.getContinuity().requestConfirmations(appendRoute);
+      if (appendRoute.isAwaitingHandshakes()) {
+        backoff.scheduleRetry(cluster.getLoop(), () -> placeSegment(backoff, onPlaced));
+      } else {
+        onPlaced.accept(appendRoute.getPartition());
+      }
     }
 
     /** Closes the open segment of {@code previous} at {@code end}, and adds this epoch's. */
     private MetadataEntry createFirstEntry(
-        MetadataEntry previous, SegmentCleaner cleaner, Position end, Opening opening) {
+        MetadataEntry previous,
+        SegmentCleaner cleaner,
+        Position end,
+        Opening opening,
+        int partition) {
       Segment segment = previous.findOpenSegment();
       long startSequence = segment == null ? previous.truncationPoint() : segment.startSequence();
-      int partition = context.placement().choosePartition(metadataLogId);
       MetadataEntry next =
           cleaner
               .removeDeleted(FutureTimestamps.limitBound(previous, opening))

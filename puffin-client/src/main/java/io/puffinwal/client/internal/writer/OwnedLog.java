@@ -15,7 +15,6 @@ import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
-import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.consumer.DeletionWait;
 import io.puffinwal.client.internal.quorum.AppendCall;
@@ -250,8 +249,7 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     if (destination != partition
         && context.rollingScopes().size() < MAX_CONCURRENT_MOVE_COUNT
         && metadataLog.getCommittedEntry().segments().size() < MAX_SEGMENTS_FOR_MOVE) {
-      Route metadataLogRoute = cluster.getControlRoute(metadataLogId.partition());
-      if (metadataLogRoute.isQuorum(metadataLogRoute.getResponsiveZones())) {
+      if (cluster.getCallRoute(metadataLogId.partition()).hasResponsiveQuorum()) {
         rollSegment(destination);
       }
     }

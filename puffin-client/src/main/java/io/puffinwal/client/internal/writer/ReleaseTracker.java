@@ -94,7 +94,7 @@ final class ReleaseTracker {
       Segment segment = segments.get(index);
       if (segment.startSequence() < truncationPoint) {
         cluster
-            .getControlRoute(segment.partition())
+            .getCallRoute(segment.partition())
             .broadcast(new Trim(segment.getId(name), segment.getCommit(truncationPoint)));
       }
     }

@@ -72,7 +72,7 @@ final class SegmentCleaner {
         isDeletedBySegment.entrySet().stream()
             .filter(deletion -> !deletion.getValue())
             .map(Map.Entry::getKey)
-            .filter(segment -> cluster.getControlRoute(segment.partition()).hasResponsiveQuorum())
+            .filter(segment -> cluster.getCallRoute(segment.partition()).hasResponsiveQuorum())
             .collect(Collectors.toCollection(HashSet::new));
     if (remaining.size() < minDeletionCount) {
       onDone.run();

@@ -5,8 +5,8 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.client.internal.append.AppendQueue;
 import io.puffinwal.client.internal.cluster.ClusterView;
-import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.cluster.VoterRoute;
 import io.puffinwal.client.internal.quorum.AppendCall;
 import io.puffinwal.client.internal.quorum.QuorumBackoff;
 import io.puffinwal.client.internal.quorum.SegmentRecovery;
@@ -25,6 +25,7 @@ import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.rpc.CallChannel;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
 import java.time.Duration;
@@ -112,12 +113,12 @@ final class WriterRecovery {
 
   /** The attempt's timeout ends a wait for a segment that has been deleted meanwhile. */
   private void runAttempt(Scope permitScope) {
-    Route route =
-        cluster.getControlRoute(cluster.getState().getMetadataLogId(queue.getName()).partition());
+    VoterRoute<CallChannel> route =
+        cluster.getCallRoute(cluster.getState().getMetadataLogId(queue.getName()).partition());
     if (context.recoveryAttempts().size() >= MAX_BLOCKED_ATTEMPT_COUNT
         && !route.hasResponsiveQuorum()) {
       permitScope.end();
-      cluster.getContinuity().requestConfirmations(route);
+      cluster.getContinuity().requestCallConfirmations(route);
       quorumBackoff.scheduleRetry(cluster.getLoop(), this::startAttempt);
       return;
     }
