@@ -20,7 +20,7 @@ import connections
 
 SIGNALS = {"pause": signal.SIGSTOP, "kill": signal.SIGKILL, "stop": signal.SIGTERM}
 IO_KINDS = ("slow-disk", "slow-node", "slow-path", "narrow-path")
-KINDS = (*SIGNALS, *IO_KINDS, "starve", "add", "replace", "external")
+KINDS = (*SIGNALS, *IO_KINDS, "starve", "add", "replace", "storm", "external")
 SLOW_DISK_SETTINGS = "50000 0 0 0"
 SECONDS_PATTERN = r"\d+(?:\.\d+)?"
 # Only a script that sees all nodes can select one by its state.
@@ -63,6 +63,9 @@ class Processes:
     def replace_servers(self, target: str) -> None:
         """For each of the target's nodes, adds a new one and decommissions the old one."""
 
+    def start_connection_storm(self, target: str, end_time: float) -> None:
+        """Keeps thousands of reconnecting connections to the target's first node until end_time."""
+
     def observe_failure(self, target: str) -> None:
         """Called when a fault starts that lasts long enough for a substitution."""
 
@@ -99,12 +102,12 @@ def validate_faults(
         if node_number and not 1 <= int(node_number[1]) <= nodes_per_zone:
             parser.error(f"--fault names node {fault.target}; a zone has {nodes_per_zone} nodes")
         is_endless = math.isinf(fault.end_second)
-        if is_endless and fault.kind in ("stop", "starve"):
+        if is_endless and fault.kind in ("stop", "starve", "storm"):
             parser.error(f"--fault {fault.kind} needs a duration")
         is_dynamic = re.fullmatch(DYNAMIC_TARGET_PATTERN, fault.target)
-        if not is_one_machine and (is_dynamic or is_endless or fault.kind == "replace"):
+        if not is_one_machine and (is_dynamic or is_endless or fault.kind in ("replace", "storm")):
             parser.error("on several machines, --fault needs a fixed target and a duration, "
-                         "and cannot replace a node")
+                         "and cannot be replace or storm")
         if is_one_machine and fault.kind == "add":
             parser.error("--fault add needs bench/run-machine")
 
@@ -180,6 +183,8 @@ def run_fault(fault: Fault, processes: Processes, start_time: float, directory: 
         processes.send_signal(fault.target, SIGNALS[fault.kind])
     if fault.kind == "replace":
         processes.replace_servers(fault.target)
+    elif fault.kind == "storm":
+        processes.start_connection_storm(fault.target, start_time + fault.end_second)
     elif fault.is_long:
         processes.observe_failure(fault.target)
     if fault.kind == "starve":

@@ -38,7 +38,7 @@ def parse_options(arguments: list[str]) -> tuple[argparse.Namespace, list[str]]:
         if options.measure_recovery:
             parser.error("--measure-recovery needs --system puffin")
         for fault in options.fault:
-            if fault.kind == "replace" or not re.fullmatch(r"(busiest-)?[abc]\d*", fault.target):
+            if fault.kind in ("replace", "storm") or not re.fullmatch(r"(busiest-)?[abc]\d*", fault.target):
                 parser.error(f"--fault {fault.kind}:{fault.target} needs --system puffin")
     return options, run_flags
 
@@ -121,6 +121,9 @@ def run_benchmark(options: argparse.Namespace, run_flags: list[str], directory: 
         print("cpu:", system_usage.format_thread_cpu(cpu_samples[0], cpu_samples[-1]))
     result = report.merge_results(result_directory, faults.list_phase_starts(options.fault))
     print(report.format_result(result))
+    if any(fault.kind == "storm" for fault in options.fault):
+        log_text = "".join(path.read_text() for path in result_directory.glob("*.log"))
+        print("markedDown:", *sorted(re.findall(r"Node (\w+) is DOWN", log_text)))
     if unfinished_faults:
         sys.exit(f"error: these faults failed or outlasted the load: {unfinished_faults}")
     if options.system == "puffin" and (

@@ -65,7 +65,7 @@ class Cluster:
 
     def start_client(self, source_name: str, *arguments: object, **keywords) -> subprocess.Popen:
         """Runs a Java program of this directory on the measured version's client library."""
-        java = Path(f"/proc/{self.nodes['a1']['pid']}/exe").resolve()
+        java = Path(f"/proc/{self.nodes[keywords.pop('java_node_id', 'a1')]['pid']}/exe").resolve()
         library = self.home / ("lib" if (self.home / "lib").exists() else "build/lib")
         command = [java, f"@{self.home}/conf/jvm/common.options", "-Xms2g", "-Xmx2g"]
         command += [*keywords.pop("jvm_options", []), "-cp", library / "*"]

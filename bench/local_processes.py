@@ -94,6 +94,13 @@ class LocalProcesses(faults.Processes):
                 shutil.rmtree(self.cluster.nodes[node_id]["dataDirectory"])
                 print(f"{node_id} was replaced after {time.monotonic() - start_time:.1f} s")
 
+    def start_connection_storm(self, target: str, end_time: float) -> None:
+        node_id = self.cluster.list_node_ids(target)[0]
+        live_id = next(other for other in self.cluster.nodes if other != node_id)
+        arguments = [f"address=127.0.0.1:{self.cluster.nodes[node_id]['port']}"]
+        arguments.append(f"seconds={round(end_time - time.time())}")
+        self.cluster.start_client("scale/ConnectionStorm.java", *arguments, java_node_id=live_id)
+
     def observe_failure(self, target: str) -> None:
         if self.measures_recovery and target in self.cluster.nodes:
             threading.Thread(target=self.measure_substitution, args=[target], daemon=True).start()

@@ -26,7 +26,7 @@ final class ConnectionSteps implements ChannelListener {
     System.exit(0);
   }
 
-  private static @Nullable TlsSettings readTlsSettings() {
+  static @Nullable TlsSettings readTlsSettings() {
     String certificate = System.getenv("PUFFIN_TLS_CERTIFICATE");
     return certificate == null
         ? null

@@ -3,6 +3,7 @@ package io.puffinwal.runtime.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -47,6 +48,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final ChannelFutureListener writeListener = this::handleWriteComplete;
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
+  private @Nullable Channel handshakeSocket;
+  private Runnable cancelHandshake = () -> {};
   private @Nullable String principal;
   private @Nullable SocketThread socketThread;
   private @Nullable OffloadedConnection replacement;
@@ -84,6 +87,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   void setListener(ConnectionListener listener) {
     this.listener = listener;
+  }
+
+  /** {@code cancel} closes {@code socket} while another thread runs its TLS handshake. */
+  void setPendingHandshake(Channel socket, Runnable cancel) {
+    handshakeSocket = socket;
+    cancelHandshake = cancel;
   }
 
   /** Allows {@link #offloadSocket}. */
@@ -194,9 +203,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public boolean isInRetransmissionBackoff() {
-    return channel instanceof EpollSocketChannel socket
-        && socket.isActive()
-        && socket.tcpInfo().retransmits() >= 2;
+    return (channel != null ? channel : handshakeSocket) instanceof EpollSocketChannel socket
+        && countRetransmissions(socket) >= 2;
+  }
+
+  private static int countRetransmissions(EpollSocketChannel socket) {
+    try {
+      return socket.isActive() ? socket.tcpInfo().retransmits() : 0;
+    } catch (ChannelException e) {
+      // The handshake thread has just closed the socket.
+      return 0;
+    }
   }
 
   @Override
@@ -457,6 +474,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     frameReader.releaseBuffer();
     if (channel != null) {
       channel.close();
+    } else {
+      cancelHandshake.run();
     }
   }
 

@@ -9,6 +9,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -18,7 +21,6 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Connection;
@@ -33,10 +35,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -44,8 +49,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The production {@link EventLoop} and {@link Network}: one daemon thread runs the state machine
- * and its sockets. Name resolution and certificate checks run on helper threads. A runtime that
- * listens has a {@link SocketThread} for the sockets of its bulk connections.
+ * and its sockets. Name resolution runs on helper threads, and TLS handshakes on a {@link
+ * HandshakeThread}. A runtime that listens has a {@link SocketThread} for the sockets of its bulk
+ * connections.
  *
  * <p>{@link #execute}, {@link #listen} and {@link #close} are thread-safe. Tasks submitted after
  * the runtime has stopped are discarded.
@@ -63,6 +69,9 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
   private final FlushScheduler flushScheduler;
   private final TransportStatistics statistics = new TransportStatistics();
   private final @Nullable TlsContexts tls;
+  private final @Nullable HandshakeThread handshakeThread;
+  private final @Nullable TlsConnector tlsConnector;
+  private final boolean isBulkThread;
   private final ExecutorService helperExecutor;
   private final ExecutorService controlExecutor;
 
@@ -77,13 +86,26 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
   private NettyRuntime(
       String threadName,
       @Nullable TlsContexts tls,
+      @Nullable NettyRuntime parent,
       FlushScheduler flushScheduler,
       Consumer<Throwable> onFatalError) {
-    super(
-        threadName,
-        HAS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-        flushScheduler,
-        onFatalError);
+    super(threadName, createIoHandlerFactory(), flushScheduler, onFatalError);
+    isBulkThread = parent != null;
+    if (tls == null || parent != null) {
+      handshakeThread = parent == null ? null : parent.handshakeThread;
+    } else {
+      handshakeThread =
+          new HandshakeThread(
+              threadName + "-tls",
+              createIoHandlerFactory(),
+              cause -> execute(() -> reportFatalError(cause)));
+      // A fatal error closes the listening sockets too.
+      var unused = getTermination().thenRun(handshakeThread.getLoop()::requestStop);
+    }
+    tlsConnector =
+        tls == null || handshakeThread == null
+            ? null
+            : new TlsConnector(tls, handshakeThread, this, statistics);
     this.flushScheduler = flushScheduler;
     this.threadName = threadName;
     this.tls = tls;
@@ -100,6 +122,10 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
     serverChannels = new DefaultChannelGroup(getNettyLoop(), true);
   }
 
+  private static IoHandlerFactory createIoHandlerFactory() {
+    return HAS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
   /**
    * Starts the thread.
    *
@@ -111,7 +137,8 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
   public static NettyRuntime start(
       String threadName, @Nullable TlsSettings tlsSettings, Consumer<Throwable> onFatalError) {
     TlsContexts tls = tlsSettings == null ? null : new TlsContexts(tlsSettings);
-    NettyRuntime runtime = new NettyRuntime(threadName, tls, new FlushScheduler(), onFatalError);
+    NettyRuntime runtime =
+        new NettyRuntime(threadName, tls, /* parent= */ null, new FlushScheduler(), onFatalError);
     runtime.start();
     if (runtime.tls != null) {
       runtime.scheduleTlsReload(runtime.tls);
@@ -222,9 +249,10 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
     SocketLimiter limiter = new SocketLimiter(maxSocketCount);
     ChannelFuture bind =
         new ServerBootstrap()
-            .group(getNettyLoop())
+            .group((handshakeThread == null ? this : handshakeThread.getLoop()).getNettyLoop())
             .channel(HAS_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, createAcceptSizer())
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(createInitializer(channel -> acceptChannel(channel, limiter, acceptor)))
@@ -264,6 +292,7 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
           new NettyRuntime(
               threadName + "-bulk",
               tls,
+              this,
               new FlushScheduler(),
               cause -> execute(() -> reportFatalError(cause)));
       runtime.start();
@@ -275,9 +304,16 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
   }
 
   private void stopHelperThreads() {
+    HandshakeThread ownHandshakeThread = isBulkThread ? null : handshakeThread;
+    if (ownHandshakeThread != null) {
+      ownHandshakeThread.stop();
+    }
     SocketThread bulk = bulkThread;
     if (bulk != null) {
       bulk.close();
+    }
+    if (ownHandshakeThread != null) {
+      ownHandshakeThread.closeMovingChannels();
     }
 
     helperExecutor.shutdown();
@@ -355,34 +391,64 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
       connection.closeWithCause(ConnectionErrors.describeError(attempt.cause()));
     } else if (connection.isClosed()) {
       channel.close();
-    } else if (tls == null) {
+    } else if (tlsConnector == null) {
       configureChannel(channel, connection);
       connection.establish(null, null);
     } else {
-      SslHandler handler =
-          tls.getClientContext()
-              .newHandler(ALLOCATOR, address.getHostString(), address.getPort(), helperExecutor);
-      TlsHandshake.startOutgoing(channel, handler, tls.getFiles(), connection, statistics);
-      configureChannel(channel, connection);
+      prepareHandshake(channel);
+      tlsConnector.startOutgoing(
+          channel, address, connection, () -> configureChannel(channel, connection));
     }
   }
 
+  /** Runs on the handshake thread if there is one. */
   private void acceptChannel(
       Channel channel, SocketLimiter limiter, Function<Connection, ConnectionListener> acceptor) {
     channel.pipeline().addLast(new LingeringClose());
-    serverChannels.add(channel);
+    if (tlsConnector == null) {
+      NettyConnection connection = establishIncoming(channel, null, acceptor);
+      limiter.addSocket(channel, () -> !connection.isUsable());
+      return;
+    }
+    prepareHandshake(channel);
+    AtomicReference<BooleanSupplier> isClosing = new AtomicReference<>(() -> false);
+    BooleanSupplier isUnauthenticated =
+        tlsConnector.startIncoming(
+            channel,
+            principal -> {
+              NettyConnection connection = establishIncoming(channel, principal, acceptor);
+              isClosing.set(() -> !connection.isUsable());
+            },
+            refusalListener);
+    // A connection never becomes usable again, so an outdated view of it only spares its socket.
+    limiter.addSocket(
+        channel,
+        () ->
+            isUnauthenticated.getAsBoolean()
+                || Objects.requireNonNull(isClosing.get()).getAsBoolean());
+  }
+
+  private NettyConnection establishIncoming(
+      Channel channel,
+      @Nullable String principal,
+      Function<Connection, ConnectionListener> acceptor) {
     NettyConnection connection = createConnection(true);
     connection.setSocketThread(bulkThread);
-    if (tls != null) {
-      SslHandler handler = tls.getServerContext().newHandler(ALLOCATOR, helperExecutor);
-      TlsHandshake.startIncoming(
-          channel, handler, tls.getMaterial(), acceptor, connection, statistics, refusalListener);
-    }
     configureChannel(channel, connection);
-    if (tls == null) {
-      connection.establish(null, acceptor);
-    }
-    limiter.addSocket(channel, () -> !connection.isUsable());
+    serverChannels.add(channel);
+    connection.establish(principal, acceptor);
+    return connection;
+  }
+
+  private void prepareHandshake(Channel channel) {
+    channel.config().setAllocator(ALLOCATOR);
+    ReadSizer.attachToChannel(channel, null, flushScheduler);
+  }
+
+  /** A node's socket reaches its queue of handshakes only after all earlier ones are accepted. */
+  private RecvByteBufAllocator createAcceptSizer() {
+    return new ServerChannelRecvByteBufAllocator()
+        .maxMessagesPerRead(handshakeThread == null ? 16 : 256);
   }
 
   /** Sets no socket option, because the TLS handshake's first write may have closed the socket. */

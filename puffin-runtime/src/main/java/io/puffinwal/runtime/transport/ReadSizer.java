@@ -3,6 +3,7 @@ package io.puffinwal.runtime.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a connection one large read per loop iteration, so that none can monopolize the loop. Bulk
@@ -15,13 +16,15 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int CONTROL_FRAMES_PER_READ = 32;
   private static final int MIN_CONTROL_READ_BYTES = 1536;
 
-  private NettyConnection connection;
+  /** Null during a TLS handshake. */
+  private @Nullable NettyConnection connection;
+
   private FlushScheduler flushScheduler;
 
   /** The largest recent read, which the size of the buffers follows. */
   private int peakReadBytes = MIN_READ_BYTES;
 
-  private ReadSizer(NettyConnection connection, FlushScheduler flushScheduler) {
+  private ReadSizer(@Nullable NettyConnection connection, FlushScheduler flushScheduler) {
     super(1);
     this.connection = connection;
     this.flushScheduler = flushScheduler;
@@ -29,7 +32,7 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
 
   /** Netty keeps a channel's first handle, so a channel that changes threads keeps its sizer. */
   static void attachToChannel(
-      Channel channel, NettyConnection connection, FlushScheduler flushScheduler) {
+      Channel channel, @Nullable NettyConnection connection, FlushScheduler flushScheduler) {
     RecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
     if (allocator instanceof ReadSizer sizer) {
       sizer.connection = connection;
@@ -44,6 +47,9 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
     return new MaxMessageHandle() {
       @Override
       public int guess() {
+        if (connection == null) {
+          return MIN_READ_BYTES;
+        }
         if (connection.hasControlBudget()) {
           long byteCount = connection.estimateFrameBytes(CONTROL_FRAMES_PER_READ);
           return (int) Math.min(MAX_READ_BYTES, Math.max(MIN_CONTROL_READ_BYTES, byteCount));
@@ -56,6 +62,9 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
       @Override
       public void lastBytesRead(int byteCount) {
         super.lastBytesRead(byteCount);
+        if (connection == null) {
+          return;
+        }
         peakReadBytes =
             Math.max(Math.max(byteCount, MIN_READ_BYTES / 2), peakReadBytes - peakReadBytes / 16);
         if (byteCount == attemptedBytesRead()) {

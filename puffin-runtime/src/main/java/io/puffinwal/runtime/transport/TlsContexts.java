@@ -1,6 +1,7 @@
 package io.puffinwal.runtime.transport;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
@@ -24,6 +25,9 @@ import javax.net.ssl.SSLSession;
  * implementation where that native library cannot be loaded. Thread-safe.
  */
 public final class TlsContexts {
+  /** A node offers this ALPN protocol, which no server selects, to skip a queue of handshakes. */
+  static final String NODE_PROTOCOL_NAME = "puffin-node";
+
   private record Snapshot(SslContext client, SslContext server) {}
 
   private final TlsFiles files;
@@ -35,7 +39,7 @@ public final class TlsContexts {
   public TlsContexts(TlsSettings settings) {
     files = new TlsFiles(settings);
     // The first validator runs last, so it receives only material that all others have accepted.
-    files.addValidator(material -> snapshot = createSnapshot(material));
+    files.addValidator(material -> snapshot = createSnapshot(material, settings));
   }
 
   /** Closes {@code channel} at the end of {@code validity}. */
@@ -93,18 +97,27 @@ public final class TlsContexts {
     }
   }
 
-  private static Snapshot createSnapshot(TlsMaterial material) {
+  private static Snapshot createSnapshot(TlsMaterial material, TlsSettings settings) {
     // BoringSSL loads a P-521 key, but offers no signature algorithm for it in a handshake.
     if (material.privateKey() instanceof ECKey key
         && key.getParams().getOrder().bitLength() > 384) {
       throw new IllegalArgumentException("its EC key must be on the curve P-256 or P-384");
     }
+    ApplicationProtocolConfig protocols =
+        settings.isNodePrincipal(TlsMaterial.getPrincipal(material.chain().get(0)))
+            ? new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                NODE_PROTOCOL_NAME)
+            : ApplicationProtocolConfig.DISABLED;
     try {
       return new Snapshot(
           buildContext(
               material,
               SslContextBuilder.forClient()
                   .keyManager(material.privateKey(), material.chain())
+                  .applicationProtocolConfig(protocols)
                   .endpointIdentificationAlgorithm("HTTPS")),
           buildContext(
               material,

@@ -1,128 +1,138 @@
 package io.puffinwal.runtime.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
-import io.puffinwal.runtime.Connection;
-import io.puffinwal.runtime.ConnectionListener;
-import java.net.InetSocketAddress;
+import io.netty.util.ReferenceCountUtil;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLSession;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
-/** Establishes a connection once TLS has authenticated its other end. No frame is sent earlier. */
-final class TlsHandshake {
-  private static final Logger LOG = LoggerFactory.getLogger(TlsHandshake.class);
-
-  private TlsHandshake() {}
-
-  static void startOutgoing(
-      Channel channel,
-      SslHandler handler,
-      TlsFiles files,
-      NettyConnection connection,
-      TransportStatistics statistics) {
-    Consumer<String> onFailure =
-        cause -> {
-          statistics.handshakeFailureCount++;
-          connection.closeWithCause(cause);
-        };
-    TlsSettings settings = files.getSettings();
-    TlsMaterial material = files.getMaterial();
-    CertificateValidity ownValidity = material.getChainValidity();
-    Consumer<List<X509Certificate>> onAuthenticated =
-        peerChain -> {
-          String principal = TlsMaterial.getPrincipal(peerChain.get(0));
-          if (Instant.now().isAfter(ownValidity.notAfter())) {
-            // A server refuses a resumed session without an alert that would name the cause.
-            onFailure.accept(
-                ConnectionErrors.REFUSAL_PREFIX
-                    + "this process's certificate has expired: "
-                    + ownValidity);
-          } else if (settings.isNodePrincipal(principal)) {
-            connection.setExpiryMillis(findNextExpiryMillis(material.chain(), peerChain));
-            connection.establish(principal, null);
-          } else {
-            onFailure.accept(
-                ConnectionErrors.UNVERIFIED_PEER_PREFIX
-                    + "the server is not a node: principal='%s' expectedPrefix='%s'"
-                        .formatted(principal, settings.nodePrincipalPrefix()));
-          }
-        };
-    addHandler(channel, handler, material, statistics, onAuthenticated, onFailure);
+/**
+ * Runs one socket's TLS handshake on the {@link HandshakeThread}, and then moves the socket to the
+ * loop that owns its connection. It holds what arrives meanwhile.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The listeners receive the results.
+final class TlsHandshake extends ChannelInboundHandlerAdapter {
+  /** The certificates that the other end has presented. */
+  record Peer(List<X509Certificate> chain, CertificateValidity validity) {
+    String getPrincipal() {
+      return TlsMaterial.getPrincipal(chain.get(0));
+    }
   }
 
-  /** Counts every presented certificate, because the other end's validated path is unknown. */
-  private static long findNextExpiryMillis(
-      List<X509Certificate> ownChain, List<X509Certificate> peerChain) {
-    long nowMillis = System.currentTimeMillis();
-    return Stream.concat(ownChain.stream(), peerChain.stream())
-        .mapToLong(certificate -> certificate.getNotAfter().toInstant().toEpochMilli())
-        .filter(expiryMillis -> expiryMillis > nowMillis)
-        .min()
-        .orElse(nowMillis);
-  }
+  private final HandshakeThread thread;
+  private final IoLoop owner;
+  private final Channel channel;
+  private final Consumer<Peer> onAuthenticated;
+  private final Consumer<String> onFailure;
 
-  static void startIncoming(
-      Channel channel,
-      SslHandler handler,
-      TlsMaterial material,
-      Function<Connection, ConnectionListener> acceptor,
-      NettyConnection connection,
-      TransportStatistics statistics,
-      BiConsumer<String, String> refusalListener) {
-    String host =
-        channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
-    Consumer<String> onFailure =
-        cause -> {
-          // Refused clients retry several times a second; logging backs off exponentially.
-          long count = ++statistics.handshakeFailureCount;
-          if (count <= 16 || Long.bitCount(count) == 1) {
-            LOG.warn("Refused a connection from {}: {} (count={})", host, cause, count);
-          }
-          refusalListener.accept(host, cause);
-          connection.closeWithCause(cause);
-        };
-    channel.pipeline().addLast(new PlaintextRefuser());
-    addHandler(
-        channel,
-        handler,
-        material,
-        statistics,
-        peerChain -> connection.establish(TlsMaterial.getPrincipal(peerChain.get(0)), acceptor),
-        onFailure);
-  }
+  /** At most one socket read, because reading is disabled from the handshake's end on. */
+  private final Queue<Object> heldInput = new ArrayDeque<>(1);
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The listener receives the result.
-  private static void addHandler(
+  private @Nullable Throwable firstError;
+
+  // Confined to the handshake thread.
+  private boolean isRunning;
+  private boolean hasSucceeded;
+
+  /**
+   * Exactly one of the callbacks runs, on {@code owner}. {@code onAuthenticated} adds the handler
+   * that then receives the held input.
+   */
+  TlsHandshake(
+      HandshakeThread thread,
+      IoLoop owner,
       Channel channel,
-      SslHandler handler,
-      TlsMaterial material,
-      TransportStatistics statistics,
-      Consumer<List<X509Certificate>> onAuthenticated,
+      Consumer<Peer> onAuthenticated,
       Consumer<String> onFailure) {
+    this.thread = thread;
+    this.owner = owner;
+    this.channel = channel;
+    this.onAuthenticated = onAuthenticated;
+    this.onFailure = onFailure;
+  }
+
+  /** Call it on the handshake thread, with which the channel is registered. */
+  void start(SslHandler handler, TlsMaterial material) {
+    isRunning = true;
     // Frames are already packed into large buffers, which the handler need not coalesce.
     handler.setWrapDataSize(0);
     handler
         .handshakeFuture()
         .addListener(
             result -> {
+              isRunning = false;
+              hasSucceeded = result.isSuccess();
               if (result.isSuccess()) {
                 SSLSession session = handler.engine().getSession();
-                CertificateValidity validity = material.getPeerValidity(session);
-                statistics.recordPeerCertificate(validity, Instant.now());
-                TlsContexts.closeAtExpiry(channel, validity);
-                onAuthenticated.accept(TlsContexts.getPeerChain(session));
+                Peer peer =
+                    new Peer(TlsContexts.getPeerChain(session), material.getPeerValidity(session));
+                thread.moveChannel(channel, owner, () -> finishHandshake(peer));
               } else {
-                onFailure.accept(ConnectionErrors.describeError(result.cause()));
+                String cause = ConnectionErrors.describeError(result.cause());
+                owner.execute(() -> onFailure.accept(cause));
+                // The handler sends its alert after it has called this listener.
+                thread.getLoop().execute(channel::close);
               }
             });
-    channel.pipeline().addLast(handler);
+    channel.pipeline().addLast(handler, this);
+    channel.config().setAutoRead(true);
+  }
+
+  /** Returns true once the channel has started to move. Call it on the handshake thread. */
+  boolean hasSucceeded() {
+    return hasSucceeded;
+  }
+
+  /** Closes the socket if the handshake is running. Thread-safe. */
+  void cancel() {
+    thread
+        .getLoop()
+        .execute(
+            () -> {
+              if (isRunning) {
+                channel.close();
+              }
+            });
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    heldInput.add(message);
+  }
+
+  /** With TLS 1.3, a server refuses a certificate after the client's handshake has succeeded. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    firstError = firstError == null ? cause : firstError;
+    context.close();
+  }
+
+  private void finishHandshake(Peer peer) {
+    if (firstError == null && channel.isActive()) {
+      channel.pipeline().remove(this);
+      TlsContexts.closeAtExpiry(channel, peer.validity);
+      onAuthenticated.accept(peer);
+      ChannelHandlerContext context = channel.pipeline().context(SslHandler.class);
+      while (context != null && !heldInput.isEmpty()) {
+        context.fireChannelRead(heldInput.remove());
+      }
+    } else {
+      onFailure.accept(
+          firstError == null
+              ? "connection closed by the other end"
+              : ConnectionErrors.describeError(firstError));
+      if (channel.isRegistered()) {
+        channel.close();
+      }
+    }
+    heldInput.forEach(ReferenceCountUtil::release);
+    heldInput.clear();
   }
 }

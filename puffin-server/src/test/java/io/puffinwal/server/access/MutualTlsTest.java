@@ -15,13 +15,17 @@ import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.NettyRuntime;
+import io.puffinwal.runtime.transport.TlsContexts;
 import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.runtime.transport.TlsSettings;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -223,6 +227,92 @@ class MutualTlsTest {
       waitUntil(() -> closeLatch.getCount() == 0 || !fatalErrors.isEmpty());
     }
     assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void completesIncomingHandshakeWhileTheLoopIsBlocked() throws Exception {
+    String address = startServer(nodeTls);
+    int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
+    Runnable unblockLoop = blockLoop(runtimes.getLast());
+
+    try (SSLSocket socket =
+        (SSLSocket)
+            createJdkContext(clientTls).getSocketFactory().createSocket("127.0.0.1", port)) {
+      socket.setSoTimeout(30_000);
+      socket.startHandshake();
+
+      assertThat(acceptedCount).hasValue(0);
+      unblockLoop.run();
+      waitUntil(() -> acceptedCount.get() == 1);
+    } finally {
+      unblockLoop.run();
+    }
+  }
+
+  @Test
+  void completesOutgoingHandshakeWhileTheLoopIsBlocked() throws Exception {
+    NettyRuntime client = startRuntime(clientTls);
+    try (Socket socket = acceptSocketOf(client)) {
+      var firstByte = new ByteArrayInputStream(socket.getInputStream().readNBytes(1));
+      Runnable unblockLoop = blockLoop(client);
+      try (SSLSocket server =
+          (SSLSocket)
+              createJdkContext(nodeTls).getSocketFactory().createSocket(socket, firstByte, true)) {
+        server.setNeedClientAuth(true);
+        server.startHandshake();
+
+        assertThat(TlsContexts.getPeerPrincipal(server.getSession())).isEqualTo("ledger");
+      } finally {
+        unblockLoop.run();
+      }
+    }
+  }
+
+  /** The server orders its queue of handshakes by this name. */
+  @Test
+  void onlyANodeOffersTheNodeProtocol() throws Exception {
+    assertThat(readClientHello(nodeTls)).contains("puffin-node");
+    assertThat(readClientHello(clientTls)).doesNotContain("puffin-node");
+  }
+
+  private String readClientHello(TlsSettings settings) throws IOException {
+    try (Socket socket = acceptSocketOf(startRuntime(settings))) {
+      var input = new DataInputStream(socket.getInputStream());
+      input.skipNBytes(3);
+      return new String(input.readNBytes(input.readUnsignedShort()), StandardCharsets.ISO_8859_1);
+    }
+  }
+
+  /** Lets {@code client} connect to a plain socket, and returns the server's end. */
+  private static Socket acceptSocketOf(NettyRuntime client) throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      ConnectionListener ignoring =
+          new ConnectionListener() {
+            @Override
+            public void handleMessage(long requestId, Message message) {}
+
+            @Override
+            public void handleClose(String cause) {}
+          };
+      String address = "127.0.0.1:" + listener.getLocalPort();
+      client.execute(() -> client.connect(address, TrafficClass.APPEND, ignoring));
+      Socket socket = listener.accept();
+      socket.setSoTimeout(30_000);
+      return socket;
+    }
+  }
+
+  /** Returns once the loop is blocked, which it is until the returned task runs. */
+  private static Runnable blockLoop(NettyRuntime runtime) {
+    var blocked = new CompletableFuture<Void>();
+    var released = new CompletableFuture<Void>();
+    runtime.execute(
+        () -> {
+          blocked.complete(null);
+          released.join();
+        });
+    blocked.join();
+    return () -> released.complete(null);
   }
 
   @Test
