@@ -11,7 +11,6 @@ import io.puffinwal.protocol.message.ChangeConsumer;
 import io.puffinwal.protocol.message.Delete;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetStatus;
-import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Relay;
 import io.puffinwal.protocol.message.Seal;
@@ -21,17 +20,12 @@ import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Trim;
-import io.puffinwal.runtime.rpc.ChannelListener;
-import io.puffinwal.runtime.rpc.NodeChannel;
-import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
@@ -240,22 +234,6 @@ class RunningNodeTest {
 
   private static Message sendRequest(String principal, TrafficClass trafficClass, Message request)
       throws Exception {
-    CompletableFuture<Message> response = new CompletableFuture<>();
-    String address = cluster.loadConfig("a1").listenAddress();
-    try (NettyRuntime runtime =
-        NettyRuntime.start(
-            "test", cluster.issueCertificate(principal), response::completeExceptionally)) {
-      NodeChannel channel =
-          new NodeChannel(
-              runtime,
-              runtime,
-              address,
-              Hello.ANY_CLUSTER,
-              "a1",
-              trafficClass,
-              new ChannelListener() {});
-      runtime.execute(() -> channel.request(request, Duration.ofMinutes(1), response::complete));
-      return response.get();
-    }
+    return cluster.sendRequest("a1", principal, trafficClass, request);
   }
 }

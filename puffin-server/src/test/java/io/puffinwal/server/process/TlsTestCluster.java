@@ -3,6 +3,12 @@ package io.puffinwal.server.process;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.rpc.ChannelListener;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.CertificateAuthority;
@@ -26,13 +32,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.apache.curator.test.TestingServer;
 
-/** ZooKeeper and the formatted directories of three nodes with mutual TLS, in this process. */
+/** ZooKeeper and the formatted directories of nodes with mutual TLS, in this process. */
 final class TlsTestCluster implements AutoCloseable {
   static final List<String> NODE_IDS = List.of("a1", "b1", "c1");
 
   private final Path directory;
+  private final List<String> nodeIds;
   private final String subnet = LoopbackSubnets.choosePrefix();
   private final TestingServer zooKeeper;
   private final CertificateAuthority authority;
@@ -40,13 +48,18 @@ final class TlsTestCluster implements AutoCloseable {
   private final List<NodeServer> servers = new ArrayList<>();
 
   TlsTestCluster(Path directory) throws Exception {
+    this(directory, NODE_IDS);
+  }
+
+  TlsTestCluster(Path directory, List<String> nodeIds) throws Exception {
+    this.nodeIds = nodeIds;
     this.directory = directory;
     zooKeeper = ZooKeeperServers.startServer();
     authority = CertificateAuthority.openOrCreate(directory.resolve("tls"));
     monitoringTls = issueCertificate("prometheus");
     Files.writeString(directory.resolve("secret"), "0123456789abcdef".repeat(4));
     List<NodeRegistration> registrations = new ArrayList<>();
-    for (String nodeId : NODE_IDS) {
+    for (String nodeId : nodeIds) {
       authority.issueNodeCertificate(nodeId, List.of(getHost(nodeId)));
       Files.writeString(directory.resolve(nodeId + ".yaml"), formatConfig(nodeId));
       registrations.add(
@@ -55,7 +68,7 @@ final class TlsTestCluster implements AutoCloseable {
     try (var bootstrap =
         ClusterBootstrap.open(loadConfig("a1").zooKeeper(), Duration.ofMinutes(1))) {
       UUID clusterId = bootstrap.initializeCluster(registrations, 8).clusterId();
-      for (String nodeId : NODE_IDS) {
+      for (String nodeId : nodeIds) {
         NodeConfig config = loadConfig(nodeId);
         DataDirectory.format(config.dataDirectory(), clusterId, nodeId, config.store());
       }
@@ -88,10 +101,10 @@ final class TlsTestCluster implements AutoCloseable {
   }
 
   void startAllNodes() throws Exception {
-    for (String nodeId : NODE_IDS) {
+    for (String nodeId : nodeIds) {
       startNode(loadConfig(nodeId));
     }
-    for (String nodeId : NODE_IDS) {
+    for (String nodeId : nodeIds) {
       waitUntilReady(nodeId);
     }
   }
@@ -99,6 +112,27 @@ final class TlsTestCluster implements AutoCloseable {
   void waitUntilReady(String nodeId) throws Exception {
     while (sendAdminRequest(nodeId, "/health/ready", true).statusCode() != 200) {
       Thread.sleep(100);
+    }
+  }
+
+  /** Sends one request on a new connection with a certificate of {@code principal}. */
+  Message sendRequest(String nodeId, String principal, TrafficClass trafficClass, Message request)
+      throws Exception {
+    CompletableFuture<Message> response = new CompletableFuture<>();
+    String address = loadConfig(nodeId).listenAddress();
+    try (NettyRuntime runtime =
+        NettyRuntime.start("test", issueCertificate(principal), response::completeExceptionally)) {
+      NodeChannel channel =
+          new NodeChannel(
+              runtime,
+              runtime,
+              address,
+              Hello.ANY_CLUSTER,
+              nodeId,
+              trafficClass,
+              new ChannelListener() {});
+      runtime.execute(() -> channel.request(request, Duration.ofMinutes(1), response::complete));
+      return response.get();
     }
   }
 
@@ -131,7 +165,7 @@ final class TlsTestCluster implements AutoCloseable {
   }
 
   private String getHost(String nodeId) {
-    return subnet + (1 + NODE_IDS.indexOf(nodeId));
+    return subnet + (1 + nodeIds.indexOf(nodeId));
   }
 
   private String formatConfig(String nodeId) {

@@ -183,6 +183,10 @@ public final class SimulatedNetwork {
     return Duration.ofNanos(Math.max(0, delayEndNanos - scheduler.getNowNanos()));
   }
 
+  public List<SimulatedConnection> listConnections(SimulatedProcess process) {
+    return openConnections.stream().filter(end -> end.getProcess() == process).toList();
+  }
+
   /** Returns the number of open connections of each storage node. */
   public Map<Host, Long> countConnectionsByNode() {
     return openConnections.stream()

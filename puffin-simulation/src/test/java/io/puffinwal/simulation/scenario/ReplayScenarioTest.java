@@ -118,6 +118,7 @@ class ReplayScenarioTest extends Scenario {
         network.addPartition(
             (source, destination) ->
                 source.equals(reader.getProcess().getHost()) && hosts.contains(destination));
+    dropMessages(matchSender(reader).and(matchType(MessageType.FORWARD)));
 
     List<RecordStream> replays = startReplays(reader, logs);
     runMillis(1000);

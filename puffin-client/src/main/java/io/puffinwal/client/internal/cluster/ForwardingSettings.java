@@ -13,5 +13,5 @@ import java.time.Duration;
 public record ForwardingSettings(
     int maxDirectNodesPerZone, int homeNodeCount, Duration idleTimeout) {
   public static final ForwardingSettings DEFAULT =
-      new ForwardingSettings(ForwardingPolicy.MAX_DIRECT_NODES_PER_ZONE, 2, Duration.ofSeconds(20));
+      new ForwardingSettings(ForwardingPolicy.MAX_DIRECT_NODES_PER_ZONE, 2, Duration.ofSeconds(10));
 }

@@ -61,6 +61,11 @@ public final class HomeNodes implements ForwardingPolicy {
     appendNodeIds = nodeIds;
   }
 
+  /** Returns true if the calls to any zone are forwarded. */
+  public boolean hasLargeZone() {
+    return zonesByName.keySet().stream().anyMatch(this::isLarge);
+  }
+
   /** Opens the connections of a takeover's calls. */
   public void connectCallPaths() {
     nodes.keySet().forEach(nodeId -> pool.getCallChannel(nodeId).connectPath());

@@ -47,6 +47,9 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   static final int TICKS_PER_SECOND = (int) (1000 / NodeChannel.TICK.toMillis());
 
+  /** One move often follows another, and idle logs need only the last. */
+  private static final int SETTLING_TICKS = 5 * TICKS_PER_SECOND;
+
   private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(1);
   private static final int POLL_STEP_PERCENT = 3;
   private static final int MAX_FALLBACK_CANDIDATE_COUNT = 64;
@@ -77,6 +80,7 @@ public final class AffinityPlacement implements Placement, Watcher {
   private long previousPayloadBytes;
   private long measuredKibPerSecond;
   private LongSummaryStatistics incarnations = new LongSummaryStatistics();
+  private long lastMoveTick;
   private long nextPollTick;
   private long nextDegradedPollTick;
   private int nextPollPercent = SpaceLimits.LOW_SPACE_PERCENT;
@@ -124,6 +128,14 @@ public final class AffinityPlacement implements Placement, Watcher {
             && Integer.bitCount(findFailedZones(preferredPartition))
                 <= Integer.bitCount(findFailedZones(partition));
     return isWorthMoving ? preferredPartition : partition;
+  }
+
+  @Override
+  public boolean movesIdleLogs() {
+    return preferredPartition >= 0
+        && cluster.getTick() - lastMoveTick >= SETTLING_TICKS
+        && cluster.getHomeNodes().hasLargeZone()
+        && findFailedZones(preferredPartition) == 0;
   }
 
   @Override
@@ -428,6 +440,7 @@ public final class AffinityPlacement implements Placement, Watcher {
         .filter(nodeId -> !previousNodeIds.contains(nodeId))
         .forEach(delays::resetDelay);
     preferredPartition = partition;
+    lastMoveTick = cluster.getTick();
     nextPollPercent = SpaceLimits.LOW_SPACE_PERCENT;
     declareLoad();
   }

@@ -11,4 +11,11 @@ public interface Placement {
 
   /** Returns the partition that a log in {@code partition} should be in, which may be the same. */
   int chooseDestination(int partition);
+
+  /**
+   * Returns true if moving even the logs without appends is worth the connections that it saves.
+   */
+  default boolean movesIdleLogs() {
+    return false;
+  }
 }

@@ -242,17 +242,25 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     return requireNonNull(metadataLog.getCommittedEntry().findOpenSegment());
   }
 
-  /** Rolls if the placement prefers another partition and the metadata log can commit that. */
-  private void moveIfMisplaced() {
+  /**
+   * Rolls if the placement prefers another partition and the metadata log can commit that. Returns
+   * true if it has started to.
+   */
+  boolean moveIfMisplaced() {
     int partition = appender.getPartition();
     int destination = context.placement().chooseDestination(partition);
     if (destination != partition
+        && !isRolling
         && context.rollingScopes().size() < MAX_CONCURRENT_MOVE_COUNT
         && metadataLog.getCommittedEntry().segments().size() < MAX_SEGMENTS_FOR_MOVE) {
       if (cluster.getCallRoute(metadataLogId.partition()).hasResponsiveQuorum()) {
+        // An idle log's next append then needs no handshake.
+        cluster.getContinuity().requestConfirmations(cluster.getAppendRoute(destination));
         rollSegment(destination);
+        return isRolling;
       }
     }
+    return false;
   }
 
   /** R11. Does nothing while the log is rolling or after it has stopped. */

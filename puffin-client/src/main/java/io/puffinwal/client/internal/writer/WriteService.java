@@ -101,6 +101,7 @@ public final class WriteService implements Watcher {
     cluster.setSlowLogsHandler(new SlowLogReporter(cluster.getLoop(), logs)::handleRequest);
     cluster.addWatcher(memoryWaiters);
     cluster.addWatcher(clockMonitor);
+    cluster.addWatcher(new IdleLogMover(placement, logs));
     cluster.addWatcher(this);
   }
 
