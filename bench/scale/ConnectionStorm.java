@@ -54,6 +54,12 @@ final class ConnectionStorm implements ChannelListener {
                               this))
                   .limit(channelCount)
                   .toList();
+          // Separate clients do not send their keepalives, one per 100 ticks, at the same time.
+          for (int index = 0; index < channelCount; index++) {
+            for (int count = index % 100; count > 0; count--) {
+              channels.get(index).advanceTick();
+            }
+          }
           channels.forEach(NodeChannel::connect);
           runtime.schedulePeriodically(
               NodeChannel.TICK, () -> channels.forEach(NodeChannel::advanceTick));

@@ -24,6 +24,7 @@ import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The shape of workloads/customer.yaml, for real and for simulated clients. */
@@ -68,6 +69,7 @@ final class CustomerWorkload {
   private final List<Log> logs = new ArrayList<>();
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
   private final Map<String, LongAdder> eventCounts = new ConcurrentHashMap<>();
+  private final Queue<Long> takeoverNanos = new ConcurrentLinkedQueue<>();
   private final byte[] payload;
   private final int clientCount;
   private double[] cumulativeWeights = {};
@@ -112,7 +114,8 @@ final class CustomerWorkload {
         appendRecord();
       }
       for (; hasLoad && takeoverCount < elapsed * takeoverRate; takeoverCount++) {
-        takeOverLog(logs.get(random.nextInt(logs.size())));
+        Log log = logs.get(random.nextInt(logs.size()));
+        takeOverLog(log, drawOtherClientIndex(log));
       }
       for (; hasLoad && visitCount < elapsed * visitRate; visitCount++) {
         truncateLog(logs.get(nextVisitedIndex++ % logs.size()));
@@ -120,6 +123,17 @@ final class CustomerWorkload {
       runStep();
     }
     finishPhase(name);
+  }
+
+  /** The clients of the other zones open all logs of that zone's clients at once. */
+  void takeOverZone(int zoneIndex) {
+    for (Log log : logs) {
+      if (log.ownerIndex % 3 == zoneIndex) {
+        int ownerIndex =
+            3 * random.nextInt(clientCount / 3) + (zoneIndex + random.nextInt(1, 3)) % 3;
+        takeOverLog(log, ownerIndex);
+      }
+    }
   }
 
   private void runStep() {
@@ -149,8 +163,20 @@ final class CustomerWorkload {
     result.put("logCount", logs.size());
     result.put("payloadBytes", payload.length);
     result.put("events", events);
+    result.put("takeoverMillis", takeTakeoverPercentiles());
     environment.reportPhase(result);
     phaseStartNanos = nowNanos;
+  }
+
+  /** Returns the median, the 99th percentile and the maximum since the previous call. */
+  private List<Double> takeTakeoverPercentiles() {
+    List<Long> sorted = takeoverNanos.stream().sorted().toList();
+    takeoverNanos.clear();
+    return sorted.isEmpty()
+        ? List.of()
+        : Stream.of(0.5, 0.99, 1.0)
+            .map(fraction -> sorted.get((int) (fraction * (sorted.size() - 1))) / 1e6)
+            .toList();
   }
 
   private void countEvents(String event, long count) {
@@ -287,7 +313,7 @@ final class CustomerWorkload {
     }
   }
 
-  private void takeOverLog(Log log) {
+  private void takeOverLog(Log log, int ownerIndex) {
     LogWriter oldWriter = log.writer;
     if (oldWriter == null) {
       return;
@@ -296,10 +322,14 @@ final class CustomerWorkload {
     if (random.nextBoolean()) {
       oldWriter.close();
     }
-    log.ownerIndex = drawOtherClientIndex(log);
+    log.ownerIndex = ownerIndex;
+    long startNanos = environment.getNanoTime();
     trackCall(
         "takeovers",
-        clients.get(log.ownerIndex).openWriter(log.name),
+        clients
+            .get(log.ownerIndex)
+            .openWriter(log.name)
+            .whenComplete((_, _) -> takeoverNanos.add(environment.getNanoTime() - startNanos)),
         writer -> {
           oldWriter.close();
           consumeRecords("replayedRecords", writer.replayRecords(writer.getStartSequence()))

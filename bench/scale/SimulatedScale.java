@@ -8,6 +8,7 @@ import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.NodeOverrides;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.CpuCost;
 import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.Scheduler;
@@ -38,6 +39,7 @@ final class SimulatedScale implements CustomerWorkload.Environment, SimulatedNet
   private final Map<MessageType, long[]> peerTotalsByType = new EnumMap<>(MessageType.class);
 
   private final Map<Host, long[]> receivedCountByNode = new HashMap<>();
+  private final boolean hasCpuModel;
   private int clientCount;
   private long metadataWriteCount;
   private long previousMetadataBytes;
@@ -45,6 +47,7 @@ final class SimulatedScale implements CustomerWorkload.Environment, SimulatedNet
 
   SimulatedScale(Options options) {
     scheduler = new Scheduler(options.getInt("seed", 0), null);
+    hasCpuModel = options.getBoolean("cpuModel", false);
     var overrides =
         new NodeOverrides(
             AccessPolicy.ALLOW_ALL,
@@ -82,10 +85,18 @@ final class SimulatedScale implements CustomerWorkload.Environment, SimulatedNet
         () -> environment.cluster.hasAllVoters() ? null : "Some partitions lack a voter",
         Duration.ofMillis(100),
         Duration.ofMinutes(2));
+    environment.cluster.listNodes().forEach(node -> environment.applyCpuModel(node.getProcess()));
     var workload = new CustomerWorkload(options, environment, environment.counters);
     workload.runPhases();
     if (options.getBoolean("faults", false)) {
       environment.runFaults(workload);
+    }
+  }
+
+  /** Without the model, work takes no simulated time. */
+  private void applyCpuModel(SimulatedProcess process) {
+    if (hasCpuModel) {
+      process.setCpuCost(CpuCost.ONE_CORE);
     }
   }
 
@@ -97,6 +108,7 @@ final class SimulatedScale implements CustomerWorkload.Environment, SimulatedNet
     List<SimulatedNode> zoneNodes =
         cluster.listNodes().stream().filter(node -> node.getHost().zoneIndex() == 1).toList();
     zoneNodes.forEach(SimulatedNode::losePower);
+    workload.takeOverZone(1);
     workload.runPhase("zone-loss", 5, true);
     workload.runPhase("zone-down", 5, true);
     zoneNodes.forEach(SimulatedNode::start);
@@ -136,6 +148,7 @@ final class SimulatedScale implements CustomerWorkload.Environment, SimulatedNet
       int zoneIndex, String writerRole, String readerRole) {
     SimulatedProcess process =
         cluster.createProcess(new Host("client" + clientCount++, zoneIndex, false));
+    applyCpuModel(process);
     return Stream.of(writerRole, readerRole)
         .map(
             role ->

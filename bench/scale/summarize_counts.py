@@ -64,6 +64,8 @@ def print_phase(phase: dict) -> None:
     client_count, node_count, seconds = phase["clientCount"], phase["nodeCount"], phase["seconds"]
     events = {name: count for name, count in phase["events"].items() if count}
     print(f"-- {phase['phase']}: nodes={node_count} clients={client_count} seconds={seconds:.1f} {events}")
+    if phase.get("takeoverMillis"):
+        print("takeover ms, p50/p99/maximum:", "/".join(f"{millis:.1f}" for millis in phase["takeoverMillis"]))
     connections = Counter(phase["connections"])
     per_client = Counter({name: count for name, count in connections.items() if "consumer" not in name})
     print("connections per client:", format_rates(per_client, client_count))

@@ -77,6 +77,11 @@ class FullClusterScenarioTest extends Scenario {
     receiverPartitions.forEach(partition -> fillPartition(writer, partition, 11));
     resumeCopying.run();
     runMillis(15_000);
+    if (!receiver.getStore().isFull()) {
+      // Garbage made it full, and compaction has freed that since.
+      fillPartition(writer, receiverPartitions.getLast(), 2);
+      runMillis(15_000);
+    }
     assertThat(List.of(former, receiver)).allMatch(node -> node.getStore().isFull());
 
     waitForValue(truncated.truncateLog(truncated.getCommittedEndSequence() - 10));
