@@ -74,6 +74,12 @@ def format_result(result: Result) -> str:
         f"allWritable={format_number(takeover['writableMs']['max'])}"
         for takeover in result["massTakeovers"]
     ]
+    if group := result.get("group"):
+        pause = group["movePauseMs"]
+        figures += [f"moves={pause['count']}", f"movePause={format_latency(pause)}"]
+        figures += [
+            f"allReady={format_number(failover['readyMs']['max'])}" for failover in group["failovers"]
+        ]
     p99_values = [format_number(second["latencyMs"]["p99"]) for second in result["seconds"]]
     lines = [message[:200] for message in (result["violations"] + result["failures"])[:2]]
     lines.append("p99: " + " ".join(p99_values))

@@ -63,6 +63,18 @@ deploy:
   standbyLead: 0s # If positive, replacements warm up, and start their standbys this long before the release.
   replay: background
 
+# An owner group assigns the logs, takes their snapshots and truncates them. Each log's state is
+# verified. Of the keys above, truncation does not apply, and of deploy only at and duration.
+group:
+  enabled: false
+  standbys: true
+  snapshotInterval: 2MiB
+  stateSize: 64KiB # Of each log.
+  joinLead: 5s # In a deploy, a replacement starts this long before its predecessor leaves.
+  # For example [{at: 10s, zoneIndex: 0, pause: 15s}, {at: 30s, processIndex: 4}]. The processes
+  # are divided into three zones in contiguous blocks. Without a pause, they are killed.
+  failures: []
+
 # The last logs get only records of this size, at this total rate in addition to the other.
 bulk: {logs: 0, rate: 25, recordSize: 2MiB}
 

@@ -84,7 +84,7 @@ class ModuleRulesTest {
         .whereLayer("console")
         .mayOnlyAccessLayers("protocol", "runtime", "client")
         .whereLayer("bench")
-        .mayOnlyAccessLayers("protocol", "runtime", "client", "console")
+        .mayOnlyAccessLayers("protocol", "runtime", "client", "ownership", "console")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
         .check(CLASSES);

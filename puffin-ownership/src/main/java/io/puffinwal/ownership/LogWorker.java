@@ -127,8 +127,9 @@ final class LogWorker<S extends LogState> implements Worker {
     ServedLog<S> served =
         new ServedLog<>(openedWriter, replica, serial, scope, scheduler::checkThreshold);
     servedLog = served;
-    served.startState();
+    // Requests that startServing causes wait for this task, and must not be refused.
     host.servedLogByName.put(logName, served);
+    served.startState();
     host.takeoverCount.increment();
     listener.handleServing();
     scheduler.start();

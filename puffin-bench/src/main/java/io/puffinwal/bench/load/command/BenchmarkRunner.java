@@ -1,6 +1,7 @@
 package io.puffinwal.bench.load.command;
 
 import io.puffinwal.bench.load.driver.LogDriver;
+import io.puffinwal.bench.load.generator.GroupProcess;
 import io.puffinwal.bench.load.generator.LoadProcess;
 import io.puffinwal.bench.load.generator.RunPlan;
 import io.puffinwal.bench.load.result.MergedResults;
@@ -11,6 +12,7 @@ import io.puffinwal.bench.load.result.SummaryCalculator;
 import io.puffinwal.bench.load.workload.Workload;
 import io.puffinwal.bench.load.workload.WorkloadException;
 import io.puffinwal.bench.load.workload.WorkloadFile;
+import io.puffinwal.client.PuffinClient;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.OutputOptions;
 import java.io.IOException;
@@ -34,6 +36,11 @@ public final class BenchmarkRunner {
   /** Connects one process to the service under test. */
   public interface DriverFactory {
     LogDriver connectDriver() throws IOException, InterruptedException;
+
+    /** Returns the client of a member of an owner group. */
+    default PuffinClient connectMember(String zone) {
+      throw RunOptions.createUsageError("group.enabled needs 'puffin bench run'");
+    }
   }
 
   /** One process's part of a run. */
@@ -69,6 +76,14 @@ public final class BenchmarkRunner {
         driverName,
         /* hasProgress= */ true,
         (plan, settings, results, startTimeSource) -> {
+          if (plan.getWorkload().group.enabled) {
+            try (var process =
+                new GroupProcess(plan, settings, driverFactory::connectMember, results)) {
+              process.joinInitialGroup();
+              process.runLoad(startTimeSource.awaitStartTime());
+            }
+            return;
+          }
           try (LogDriver driver = driverFactory.connectDriver()) {
             boolean isFirst = settings.processIndex() == options.firstProcessIndex;
             var process =

@@ -3,6 +3,7 @@ package io.puffinwal.bench.load.command;
 import io.puffinwal.bench.load.driver.LogDriver;
 import io.puffinwal.bench.load.driver.PuffinDriver;
 import io.puffinwal.client.PlacementPolicy;
+import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.console.ClientOptions;
 import java.util.concurrent.Callable;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Spec;
       "  puffin bench run --logs 40000 --rate 200000 --duration 20s",
       "  puffin bench run --workload workloads/takeovers.yaml --processes 4 --html run.html"
     })
-final class RunCommand implements Callable<Integer> {
+final class RunCommand implements Callable<Integer>, BenchmarkRunner.DriverFactory {
   @Spec private CommandSpec command;
   @Mixin private ClientOptions client;
   @Mixin private RunOptions options;
@@ -48,11 +49,20 @@ final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    return new BenchmarkRunner(command, options, "puffin", this::connectDriver)
-        .runBenchmark(client);
+    return new BenchmarkRunner(command, options, "puffin", this).runBenchmark(client);
   }
 
-  private LogDriver connectDriver() {
+  @Override
+  public LogDriver connectDriver() {
+    return new PuffinDriver(createClientBuilder().build());
+  }
+
+  @Override
+  public PuffinClient connectMember(String memberZone) {
+    return createClientBuilder().setZone(zone == null ? memberZone : zone).build();
+  }
+
+  private PuffinClientBuilder createClientBuilder() {
     PuffinClientBuilder builder = client.createClientBuilder();
     if (zone != null) {
       builder.setZone(zone);
@@ -63,6 +73,6 @@ final class RunCommand implements Callable<Integer> {
     if (placementPolicy != null) {
       builder.setPlacementPolicy(placementPolicy);
     }
-    return new PuffinDriver(builder.build());
+    return builder;
   }
 }

@@ -77,6 +77,13 @@ final class SummaryPrinter {
           table, "mass takeover at %d s".formatted(takeover.second()), takeover.writableMs());
       addPercentiles(table, "  through first append", takeover.firstAppendMs());
     }
+    Summary.Group group = summary.group();
+    if (group != null) {
+      for (Summary.Failover failover : group.failovers()) {
+        addPercentiles(table, "failover at %d s".formatted(failover.second()), failover.readyMs());
+      }
+      addPercentiles(table, "pause of a moved log", group.movePauseMs());
+    }
     addPercentiles(table, "replay", summary.replayMs());
     addPercentiles(table, "generator's own delay", summary.schedulerDelayMs());
     return table;

@@ -91,7 +91,7 @@ final class PayloadCodec {
         mixBits(mixBits(mixBits(runKey + identity) + sequence) + scheduledNanos) + length);
   }
 
-  private static long mixBits(long value) {
+  static long mixBits(long value) {
     long product = (value ^ value >>> 32) * MULTIPLIER;
     return product ^ product >>> 32;
   }

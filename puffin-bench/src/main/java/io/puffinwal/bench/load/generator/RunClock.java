@@ -17,7 +17,12 @@ final class RunClock {
   }
 
   long getNanos() {
-    return System.nanoTime() - originNanoTime;
+    return convertNanoTime(System.nanoTime());
+  }
+
+  /** Converts a value of {@link System#nanoTime}. */
+  long convertNanoTime(long nanoTime) {
+    return nanoTime - originNanoTime;
   }
 
   void sleepUntil(long timeNanos) throws InterruptedException {

@@ -19,6 +19,10 @@ record RunContext(
     String getName(int logIndex) {
       return "bench-" + runId + "-" + logIndex;
     }
+
+    int parseIndex(String logName) {
+      return Integer.parseInt(logName.substring(logName.lastIndexOf('-') + 1));
+    }
   }
 
   Workload getWorkload() {

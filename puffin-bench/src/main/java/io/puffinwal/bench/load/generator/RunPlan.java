@@ -46,6 +46,12 @@ public final class RunPlan {
           "deploy needs an even process count, but it is %d; use --processes or --process-count"
               .formatted(processCount));
     }
+    if (workload.group.failures.stream()
+        .anyMatch(failure -> failure.processIndex >= processCount)) {
+      throw new WorkloadException(
+          "group.failures names a processIndex that is not below the process count, %d"
+              .formatted(processCount));
+    }
     liveProcesses =
         new ArrayList<>(
             IntStream.range(0, processCount)

@@ -21,8 +21,7 @@ final class ThreadContext {
   final long endNanos;
   final long shedTimeoutNanos;
 
-  private final SizeRange[] sizeRanges;
-  private final WeightedSampler sizeSampler;
+  private final RecordSizes recordSizes;
 
   ThreadContext(RunContext run, int threadIndex) {
     this.run = run;
@@ -37,9 +36,7 @@ final class ThreadContext {
     pendingAppends = new PendingAppends(run.clock(), loop);
     endNanos = workload.duration.toNanos();
     shedTimeoutNanos = workload.shedTimeout.toNanos();
-    sizeRanges = workload.recordSizes.toArray(SizeRange[]::new);
-    sizeSampler =
-        new WeightedSampler(workload.recordSizes.stream().mapToDouble(SizeRange::weight).toArray());
+    recordSizes = new RecordSizes(workload);
     long maxBytes = workload.recordSizes.stream().mapToLong(SizeRange::max).max().orElseThrow();
     payload =
         new byte
@@ -52,7 +49,6 @@ final class ThreadContext {
   }
 
   int drawRecordSize() {
-    SizeRange range = sizeRanges[sizeSampler.drawIndex(random)];
-    return random.nextInt((int) range.min(), (int) range.max() + 1);
+    return recordSizes.drawSize(random);
   }
 }

@@ -26,6 +26,7 @@ public enum Counter {
   /** Logs whose final check or tailing reader could not finish. */
   UNVERIFIED_LOGS,
   TRUNCATIONS,
+  SNAPSHOTS,
   /** Failed opens, reads, truncations, closes and deletions. */
   OPERATION_FAILURES,
   VIOLATIONS,

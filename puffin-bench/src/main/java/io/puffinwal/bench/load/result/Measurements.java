@@ -10,7 +10,7 @@ public final class Measurements {
   public static final long INFINITE_MICROS = 1L << 40;
 
   /** Percentiles are rounded up by less than 1%. */
-  private static final int SIGNIFICANT_DIGITS = 2;
+  static final int SIGNIFICANT_DIGITS = 2;
 
   private static final int COUNTER_COUNT = Counter.values().length;
 

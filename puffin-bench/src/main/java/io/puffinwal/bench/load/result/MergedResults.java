@@ -30,6 +30,7 @@ public final class MergedResults {
   private final Map<Integer, Path> filesByProcess = new HashMap<>();
   private final NavigableMap<Integer, Measurements> seconds = new TreeMap<>();
   private final OwnershipChecker ownershipChecker = new OwnershipChecker();
+  private final ServingTable servings = new ServingTable();
   private final List<ResultLine.Message> messages = new ArrayList<>();
   private final Map<Integer, LogCount> countsByLog = new HashMap<>();
   private @Nullable RunDescription run;
@@ -88,6 +89,8 @@ public final class MergedResults {
       case ResultLine.Second second ->
           second.addTo(seconds.computeIfAbsent(second.second(), _ -> new Measurements()));
       case ResultLine.Ownership ownership -> ownershipChecker.addOwnership(ownership);
+      case ResultLine.Serving serving -> servings.addServing(serving);
+      case ResultLine.MemberLoss loss -> servings.addLoss(loss);
       case ResultLine.LogCounts counts ->
           counts.logs().forEach(log -> countsByLog.merge(log.logIndex(), log, LogCount::addCounts));
       case ResultLine.Message message -> messages.add(message);
@@ -135,6 +138,10 @@ public final class MergedResults {
 
   Collection<LogCount> getLogCounts() {
     return countsByLog.values();
+  }
+
+  ServingTable getServings() {
+    return servings;
   }
 
   List<String> findOwnershipViolations() {

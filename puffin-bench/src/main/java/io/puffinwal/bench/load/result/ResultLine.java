@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ResultLine.Start.class),
   @JsonSubTypes.Type(ResultLine.Second.class),
   @JsonSubTypes.Type(ResultLine.Ownership.class),
+  @JsonSubTypes.Type(ResultLine.Serving.class),
+  @JsonSubTypes.Type(ResultLine.MemberLoss.class),
   @JsonSubTypes.Type(ResultLine.LogCounts.class),
   @JsonSubTypes.Type(ResultLine.Message.class),
   @JsonSubTypes.Type(ResultLine.End.class)
@@ -95,6 +97,25 @@ public sealed interface ResultLine {
    */
   record Ownership(int logIndex, long epoch, long recoveredEnd, long ackedEnd, long firstRejected)
       implements ResultLine {}
+
+  /**
+   * When a member of a group has accepted the requests of a log. A later line for the same epoch
+   * replaces it.
+   *
+   * @param stopNanos {@code Long.MAX_VALUE} if it still does
+   * @param isVerified whether it has compared the log's final state with the arrivals
+   */
+  record Serving(
+      int logIndex,
+      long epoch,
+      int processIndex,
+      long startNanos,
+      long stopNanos,
+      boolean isVerified)
+      implements ResultLine {}
+
+  /** A member of a group is paused or killed. */
+  record MemberLoss(int processIndex, long timeNanos) implements ResultLine {}
 
   /** The records of one log that were scheduled, and acknowledged, in the measured interval. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)

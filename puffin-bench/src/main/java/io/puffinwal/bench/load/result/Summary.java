@@ -37,6 +37,7 @@ public record Summary(
     @Nullable Percentiles takeoverFirstAppendMs,
     @Nullable Percentiles replayMs,
     List<MassTakeover> massTakeovers,
+    @Nullable Group group,
     List<IntervalSummary> phases,
     List<IntervalSummary> slowestSeconds,
     @Nullable List<IntervalSummary> seconds,
@@ -62,6 +63,16 @@ public record Summary(
 
   /** Both distributions start at the takeover order and have one value per log. */
   public record MassTakeover(int second, Percentiles writableMs, Percentiles firstAppendMs) {}
+
+  /**
+   * The moves of an owner group. It is absent unless the results of all processes are merged.
+   *
+   * @param movePauseMs from the last request that an owner accepts until its successor serves
+   */
+  public record Group(List<Failover> failovers, Percentiles movePauseMs) {}
+
+  /** {@code readyMs} has one value per log of the failed members: until another one serves it. */
+  public record Failover(int second, Percentiles readyMs) {}
 
   /** Returns true if everything selected for verification was read back and found correct. */
   @JsonIgnore

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +44,14 @@ public final class SummaryCalculator {
             .mapToLong(
                 second -> results.sumSeconds(second, second + 1).getCount(Counter.ACKED_RECORDS))
             .summaryStatistics();
+    // Only all members together know every owner of a log.
+    boolean hasWholeGroup =
+        run.workload().path("group").path("enabled").asBoolean()
+            && results.getFinishedProcessCount() == run.processCount();
+    long unverifiedCount =
+        hasWholeGroup
+            ? run.workload().path("logs").asLong() - results.getServings().countVerifiedLogs()
+            : total.getCount(Counter.UNVERIFIED_LOGS);
     return new Summary(
         ackedCount / seconds,
         roundValue(measured.getCount(Counter.ACKED_BYTES) / 1e6 / seconds),
@@ -56,7 +65,7 @@ public final class SummaryCalculator {
         total.getCount(Counter.VIOLATIONS) + ownershipViolations.size(),
         total.getCount(Counter.FENCED_RECORDS),
         total.getCount(Counter.OPERATION_FAILURES),
-        total.getCount(Counter.UNVERIFIED_LOGS),
+        unverifiedCount,
         seconds,
         run.warmUpSeconds(),
         omitIfEmpty(results.sumSeconds(Integer.MIN_VALUE, 0).getAppendPercentiles()),
@@ -68,6 +77,9 @@ public final class SummaryCalculator {
         omitIfEmpty(sinceStart.getPercentiles(Latency.TAKEOVER_FIRST_APPEND)),
         omitIfEmpty(sinceStart.getPercentiles(Latency.REPLAY)),
         findMassTakeovers(results),
+        hasWholeGroup
+            ? results.getServings().summarizeGroup(TimeUnit.SECONDS.toNanos(seconds))
+            : null,
         summarizeIntervals(results, phaseStartSeconds),
         allSeconds.stream()
             .sorted(Comparator.comparingDouble(second -> -second.latencyMs().p99()))

@@ -42,6 +42,7 @@ public final class Workload {
   public Tailing tailing = new Tailing();
   public Takeovers takeovers = new Takeovers();
   public Deploy deploy = new Deploy();
+  public Group group = new Group();
   public Bulk bulk = new Bulk();
   public FinalCheck finalCheck = new FinalCheck();
 
@@ -144,6 +145,35 @@ public final class Workload {
     public Duration standbyLead = Duration.ZERO;
 
     public Replay replay = Replay.BACKGROUND;
+  }
+
+  /** Lets an owner group assign the logs, take their snapshots and truncate them. */
+  public static final class Group {
+    public boolean enabled = false;
+    public boolean standbys = true;
+
+    @JsonDeserialize(using = WorkloadFile.SizeParser.class)
+    @JsonSerialize(using = WorkloadFile.SizeFormatter.class)
+    public long snapshotInterval = 2 << 20;
+
+    @JsonDeserialize(using = WorkloadFile.SizeParser.class)
+    @JsonSerialize(using = WorkloadFile.SizeFormatter.class)
+    public long stateSize = 64 << 10;
+
+    /** In a deploy, how long before a process leaves the group its replacement starts. */
+    public Duration joinLead = Duration.ofSeconds(5);
+
+    public List<MemberFailure> failures = List.of();
+  }
+
+  /** Pauses or kills one process of a group, or all those of one of three zones. */
+  public static final class MemberFailure {
+    public Duration at = Duration.ofSeconds(10);
+    public int processIndex = -1;
+    public int zoneIndex = -1;
+
+    /** Zero kills the processes. */
+    public Duration pause = Duration.ZERO;
   }
 
   /** Gives the last {@code logs} logs their own record size and {@code rate} further records/s. */

@@ -44,6 +44,7 @@ public final class WorkloadValidator {
     validateRateChanges(workload);
     validateTakeovers(workload);
     validateDeploy(workload);
+    validateGroup(workload);
     checkRange("bulk.logs", workload.bulk.logs, 0, workload.logs - 1);
     checkRange("bulk.rate", workload.bulk.rate, 0, MAX_RATE);
     checkRange(
@@ -51,6 +52,41 @@ public final class WorkloadValidator {
         (double) workload.bulk.recordSize,
         Workload.MIN_RECORD_BYTES,
         MAX_RECORD_BYTES);
+  }
+
+  private static void validateGroup(Workload workload) {
+    Workload.Group group = workload.group;
+    checkRange("group.snapshotInterval", (double) group.snapshotInterval, 1, 1L << 40);
+    checkRange("group.stateSize", (double) group.stateSize, Long.BYTES, 1 << 30);
+    checkRange("group.joinLead", group.joinLead, Duration.ZERO, MAX_DURATION);
+    Duration earliest = Duration.ZERO;
+    for (int index = 0; index < group.failures.size(); index++) {
+      Workload.MemberFailure failure = group.failures.get(index);
+      String key = "group.failures[%d]".formatted(index);
+      checkWholeSeconds(key + ".at", failure.at, earliest);
+      checkRange(key + ".at", failure.at, earliest, workload.duration);
+      checkRange(key + ".pause", failure.pause, Duration.ZERO, workload.duration.minus(failure.at));
+      checkRange(key + ".zoneIndex", failure.zoneIndex, -1, 2);
+      if ((failure.processIndex >= 0) == (failure.zoneIndex >= 0)) {
+        throw new WorkloadException(key + " needs exactly one of processIndex and zoneIndex");
+      }
+      earliest = failure.at.plus(failure.pause).plusSeconds(1);
+    }
+    if (!group.enabled && !group.failures.isEmpty()) {
+      throw new WorkloadException("group.failures needs group.enabled");
+    }
+    if (group.enabled
+        && (workload.closedLoop
+            || !workload.rateCurve.isEmpty()
+            || !workload.massTakeovers.isEmpty()
+            || workload.bursts.factor != 1
+            || workload.takeovers.rate > 0
+            || workload.tailing.logFraction > 0
+            || workload.deploy.killedFraction > 0
+            || workload.bulk.logs > 0)) {
+      throw new WorkloadException(
+          "group.enabled cannot be combined with closedLoop, rateCurve, massTakeovers, bursts, takeovers, tailing, deploy.killedFraction or bulk");
+    }
   }
 
   private static void validateDeploy(Workload workload) {
