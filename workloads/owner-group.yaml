@@ -3,7 +3,7 @@ description: The production load in an owner group, whose logs hold up to 60 s o
 logs: 40000
 rate: 1200000
 duration: 60s
-warmUp: 60s
+warmUp: 55s
 popularity:
   maxRatePerLog: 3000
 group:

@@ -9,6 +9,7 @@ import io.puffinwal.ownership.internal.group.GroupLogNames;
 import io.puffinwal.ownership.internal.group.ItemList;
 import io.puffinwal.ownership.internal.group.MemberSettings;
 import io.puffinwal.ownership.internal.group.Membership;
+import io.puffinwal.ownership.internal.io.CallbackPool;
 import io.puffinwal.ownership.internal.io.GroupLoop;
 import io.puffinwal.ownership.internal.io.SerialExecutor;
 import io.puffinwal.ownership.internal.io.ThreadedLoop;
@@ -16,9 +17,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -155,7 +154,8 @@ public final class OwnerGroupBuilder<S extends LogState> {
 
   /**
    * Sets the executor of all callbacks and requests. It must accept every task, and run none on the
-   * submitting thread. The default has two threads per processor, and at least 16.
+   * submitting thread. The default adds a thread whenever a task has waited 0.5 ms, up to two per
+   * processor or 16, whichever is greater.
    */
   public OwnerGroupBuilder<S> setCallbackExecutor(Executor executor) {
     callbackExecutor = requireNonNull(executor);
@@ -174,7 +174,7 @@ public final class OwnerGroupBuilder<S extends LogState> {
     ThreadedLoop loop = new ThreadedLoop("puffin-group-" + names.groupName());
     return startMember(
         loop,
-        callbackExecutor == null ? createCallbackExecutor() : callbackExecutor,
+        callbackExecutor == null ? createCallbackExecutor(loop) : callbackExecutor,
         loop.getFatalError());
   }
 
@@ -242,19 +242,13 @@ public final class OwnerGroupBuilder<S extends LogState> {
   }
 
   /** Each log has at most one task in the queue. Idle threads exit, so it needs no shutdown. */
-  private Executor createCallbackExecutor() {
+  private Executor createCallbackExecutor(GroupLoop loop) {
     int threadCount =
         Math.max(MIN_CALLBACK_THREAD_COUNT, 2 * Runtime.getRuntime().availableProcessors());
-    ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            10,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+    Executor threads =
+        Executors.newCachedThreadPool(
             ThreadedLoop.createThreadFactory("puffin-group-callback-" + names.groupName()));
-    executor.allowCoreThreadTimeOut(true);
-    return executor;
+    return new CallbackPool(loop, threads, threadCount);
   }
 
   static Duration checkDuration(String parameterName, Duration value, Duration minValue) {
