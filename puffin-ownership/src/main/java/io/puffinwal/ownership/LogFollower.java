@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class LogFollower<S extends LogState> {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(500).toNanos();
 
+  private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(10);
+
   private final LogHost<S> host;
   private final String logName;
   private final TaskScope scope;
@@ -121,6 +123,9 @@ final class LogFollower<S extends LogState> {
       PageSubscriber subscriber =
           new PageSubscriber(scope, this::applyPage, this::handleStreamFailure);
       stream = subscriber;
+      if (writer != null) {
+        watchReplay(subscriber);
+      }
       (writer == null
               ? host.client.openReader(logName).tailRecords(nextSequence)
               : writer.replayRecords(nextSequence))
@@ -129,6 +134,29 @@ final class LogFollower<S extends LogState> {
         subscriber.cancel();
       }
     }
+  }
+
+  /**
+   * The client's timeout starts only in a read's turn, so a process that can read nothing would
+   * spend one timeout on each of its logs.
+   */
+  private void watchReplay(PageSubscriber replay) {
+    long pageCount = host.replayedPageCount.sum();
+    scope.schedule(
+        REPLAY_TIMEOUT.toNanos(),
+        () -> {
+          if (!replay.equals(stream)) {
+            return;
+          }
+          if (host.replayedPageCount.sum() > pageCount) {
+            watchReplay(replay);
+          } else {
+            onFailure.accept(
+                new UnavailableException(
+                    "No takeover of this member has received a record: log=%s timeout=%s"
+                        .formatted(logName, REPLAY_TIMEOUT)));
+          }
+        });
   }
 
   /** Only a later owner, or another history of the log, has records beyond the settled end. */
@@ -178,6 +206,9 @@ final class LogFollower<S extends LogState> {
   }
 
   private void applyPage(List<LogRecord> page) {
+    if (writer != null) {
+      host.replayedPageCount.increment();
+    }
     requireNonNull(replica).applyPage(page);
     advance();
   }
@@ -196,8 +227,9 @@ final class LogFollower<S extends LogState> {
     }
   }
 
+  /** A takeover fails instead, because the cause may be this process's own network. */
   private void retryIfUnavailable(Throwable failure, Runnable retry) {
-    if (failure instanceof UnavailableException) {
+    if (failure instanceof UnavailableException && needsTail) {
       scope.schedule(RETRY_DELAY_NANOS, retry);
     } else {
       onFailure.accept(failure);

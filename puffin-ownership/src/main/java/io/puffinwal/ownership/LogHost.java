@@ -43,6 +43,7 @@ final class LogHost<S extends LogState> implements Worker.Factory {
   /** Bounds the memory of the snapshots that are being saved. */
   final TaskLimiter snapshotLimiter;
 
+  final LongAdder replayedPageCount = new LongAdder();
   final LongAdder takeoverCount = new LongAdder();
   final LongAdder failureCount = new LongAdder();
   final LongAdder snapshotCount = new LongAdder();

@@ -2,7 +2,6 @@ package io.puffinwal.ownership;
 
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
-import io.puffinwal.client.UnavailableException;
 import io.puffinwal.ownership.internal.group.Worker;
 import io.puffinwal.ownership.internal.io.SerialExecutor;
 import io.puffinwal.ownership.internal.io.TaskScope;
@@ -143,9 +142,6 @@ final class LogWorker<S extends LogState> implements Worker {
   private void handleWriterFailure(Throwable cause) {
     if (cause instanceof FencedException fenced) {
       end(() -> listener.handleFenced(fenced.getFencingEpoch()));
-    } else if (cause instanceof UnavailableException) {
-      // The failed open has used up its token.
-      end(() -> listener.handleFenced(0));
     } else {
       handleFailure(cause);
     }

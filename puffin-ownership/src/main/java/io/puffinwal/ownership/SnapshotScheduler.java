@@ -21,6 +21,9 @@ final class SnapshotScheduler<S extends LogState> {
 
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** Each attempt can make the allocations of other threads fail too. */
+  private static final long OUT_OF_MEMORY_RETRY_DELAY_NANOS = Duration.ofMinutes(5).toNanos();
+
   private final LogHost<S> host;
   private final TaskScope scope;
   private final LogWriter writer;
@@ -69,7 +72,11 @@ final class SnapshotScheduler<S extends LogState> {
     try {
       snapshot = replica.createSnapshot(writer.getLastTimestampMillis());
     } catch (IOException | RuntimeException e) {
-      handleFailure(e);
+      handleFailure(e, RETRY_DELAY_NANOS);
+      return;
+    } catch (OutOfMemoryError e) {
+      // Writing leaves the state intact, and every other member would fail in the same way.
+      handleFailure(e, OUT_OF_MEMORY_RETRY_DELAY_NANOS);
       return;
     }
     long endSequence = snapshot.endSequence();
@@ -83,15 +90,15 @@ final class SnapshotScheduler<S extends LogState> {
           stop();
           allowNextSnapshot();
         },
-        this::handleFailure);
+        failure -> handleFailure(failure, RETRY_DELAY_NANOS));
   }
 
-  private void handleFailure(Throwable cause) {
+  private void handleFailure(Throwable cause, long retryDelayNanos) {
     LOG.error(
         "Cannot save a snapshot, so the log is not truncated: log={}", writer.getName(), cause);
     host.snapshotFailureCount.increment();
     stop();
-    scope.schedule(RETRY_DELAY_NANOS, this::allowNextSnapshot);
+    scope.schedule(retryDelayNanos, this::allowNextSnapshot);
   }
 
   private void allowNextSnapshot() {

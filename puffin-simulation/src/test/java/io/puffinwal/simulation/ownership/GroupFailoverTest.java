@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.ownership.NotOwnerException;
+import io.puffinwal.protocol.message.QuorumLogRequest;
+import io.puffinwal.protocol.message.Read;
+import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Members, coordinators and zones that fail, and outages that must move nothing. */
@@ -67,6 +72,56 @@ class GroupFailoverTest extends GroupScenario {
     simulation.runMillis(20_000);
     node.getProcess().resume();
     victims.forEach(member -> member.process.resume());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void memberThatCannotReadTheTableLosesItsLogs() {
+    simulation.startGroup(3, LOG_NAMES);
+    SimulatedMember victim = getOrdinaryMember();
+
+    checkFailoverWithoutReads(victim, _ -> true);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void coordinatorThatCannotReadTheTableLosesItsLogs() {
+    simulation.startGroup(3, LOG_NAMES);
+    SimulatedMember victim = simulation.getCoordinator();
+
+    checkFailoverWithoutReads(victim, logName -> logName.endsWith("/assignments"));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void memberThatCannotReadALogLosesIt() {
+    simulation.startGroup(3, LOG_NAMES);
+    SimulatedMember victim = getOrdinaryMember();
+
+    checkFailoverWithoutReads(victim, logName -> !logName.startsWith("_groups/"));
+  }
+
+  /** Kills another member, while {@code victim} receives no record of the selected logs. */
+  private void checkFailoverWithoutReads(SimulatedMember victim, Predicate<String> isUnreadable) {
+    SimulatedMember coordinator = simulation.getCoordinator();
+    SimulatedMember killed =
+        simulation.listMembers().stream()
+            .filter(member -> member != victim && member != coordinator)
+            .findFirst()
+            .orElseThrow();
+    SimulatedNetwork network = simulation.cluster.getNetwork();
+    Runnable heal =
+        network.addDropFilter(
+            delivery ->
+                delivery.sender() == victim.process
+                    && (delivery.message() instanceof Read
+                        || delivery.message() instanceof Subscribe)
+                    && isUnreadable.test(
+                        ((QuorumLogRequest) delivery.message()).id().name().toString()));
+    network.resetConnections(connection -> connection.getProcess() == victim.process);
+    simulation.runMillis(3000);
+
+    killed.kill();
+
+    assertThat(measureUntilServed()).isLessThan(Duration.ofSeconds(30));
+    heal.run();
   }
 
   @RepeatedTest(SEED_COUNT)

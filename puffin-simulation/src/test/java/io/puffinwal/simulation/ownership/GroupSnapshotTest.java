@@ -47,6 +47,25 @@ class GroupSnapshotTest extends GroupScenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void logKeepsServingIfItsSnapshotExceedsTheHeap() {
+    SimulatedMember member = simulation.startMember("only", 0, List.of(LOG_NAME));
+    member.isFailing =
+        (callback, _) -> {
+          if (callback == StateMethod.WRITE_SNAPSHOT) {
+            throw new OutOfMemoryError("Injected failure");
+          }
+          return false;
+        };
+
+    simulation.runMillis(20_000);
+
+    assertThat(simulation.oracle.countOwnerships()).isOne();
+    assertThat(member.getGroup().getMetrics().snapshotFailureCount()).isOne();
+    assertThat(member.listServedLogs()).containsExactly(LOG_NAME);
+    member.isFailing = (_, _) -> false;
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void logThatIsTruncatedBeyondItsSnapshotIsNotServed() {
     LogWriter writer = simulation.waitForValue(simulation.client.openWriter(LOG_NAME));
     simulation.waitForValue(writer.appendRecord(new byte[8]));

@@ -34,7 +34,9 @@ final class Coordinator implements MemberMonitor.Listener {
   private final AssignmentTable table = new AssignmentTable();
   private final Planner planner;
   private final TableWriter tableWriter;
+  private final LogWriter writer;
   private final MemberDiscovery discovery;
+  private final TableLagTracker lagTracker = new TableLagTracker();
 
   /** For each unknown catalog, the last member that named it since the last periodic update. */
   private final Map<Long, MemberInfo> memberByUnknownDigest = new TreeMap<>();
@@ -50,6 +52,7 @@ final class Coordinator implements MemberMonitor.Listener {
       AssignmentTable committedTable,
       MemberMonitor monitor) {
     this.context = context;
+    this.writer = writer;
     this.monitor = monitor;
     scope = context.scope().createChild();
     table.applyUpdate(committedTable.createCheckpoint(committedTable.getStatus()));
@@ -77,6 +80,9 @@ final class Coordinator implements MemberMonitor.Listener {
     scope.schedulePeriodically(
         context.getHeartbeatIntervalNanos(),
         () -> {
+          if (!tableWriter.isStalled(0)) {
+            lagTracker.advanceClock(context.getHeartbeatIntervalNanos());
+          }
           updatePlan();
           tableWriter.writeHeartbeat();
         });
@@ -99,6 +105,11 @@ final class Coordinator implements MemberMonitor.Listener {
   @Override
   public void handleHeartbeat(Heartbeat heartbeat) {
     MemberInfo member = heartbeat.member();
+    lagTracker.recordHeartbeat(heartbeat);
+    if (lagTracker.isLagging(member)) {
+      handleLag(member);
+      return;
+    }
     int memberId = planner.findMemberId(member.name());
     MemberInfo known = table.findMember(memberId);
     if (known != null && known.incarnation() != member.incarnation()) {
@@ -151,8 +162,20 @@ final class Coordinator implements MemberMonitor.Listener {
     }
   }
 
+  /** A coordinator that lags stops, and the others then elect one that evicts it. */
+  private void handleLag(MemberInfo member) {
+    if (member.incarnation() == context.self().incarnation()) {
+      writer.close();
+    } else if (planner.findMemberId(member.name()) != NO_MEMBER) {
+      evictMember(member.name(), "it does not receive the assignments");
+      publishChanges();
+    }
+  }
+
   private void tryAdmitMember(MemberInfo member) {
-    if (!member.isLeaving() && planner.hasCatalog(member.catalogDigest())) {
+    if (!member.isLeaving()
+        && !lagTracker.isLagging(member)
+        && planner.hasCatalog(member.catalogDigest())) {
       LOG.info("Admitted a member: group={} member={}", context.names().groupName(), member.name());
       planner.admitMember(member, scope.getNanoTime());
     }

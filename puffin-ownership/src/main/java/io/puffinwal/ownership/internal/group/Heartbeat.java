@@ -5,8 +5,12 @@ import io.puffinwal.ownership.internal.io.Encoder;
 import io.puffinwal.ownership.internal.io.Message;
 import java.util.List;
 
-/** The periodic message of a member. The fields are encoded in this order. */
-record Heartbeat(MemberInfo member, MemberStatus status, List<Report> reports) {
+/**
+ * The periodic message of a member. The fields are encoded in this order.
+ *
+ * @param tableSequence how far it has read the assignment log
+ */
+record Heartbeat(MemberInfo member, MemberStatus status, List<Report> reports, long tableSequence) {
   static final long TAG = 1;
 
   static Heartbeat decodeMessage(Message message) {
@@ -14,7 +18,8 @@ record Heartbeat(MemberInfo member, MemberStatus status, List<Report> reports) {
     return new Heartbeat(
         MemberInfo.readFrom(decoder),
         MemberStatus.readFrom(decoder),
-        decoder.readList(() -> Report.readFrom(decoder)));
+        decoder.readList(() -> Report.readFrom(decoder)),
+        decoder.readLong());
   }
 
   Message encodeMessage() {
@@ -22,6 +27,7 @@ record Heartbeat(MemberInfo member, MemberStatus status, List<Report> reports) {
     member.writeTo(encoder);
     status.writeTo(encoder);
     encoder.writeList(reports, report -> report.writeTo(encoder));
+    encoder.writeLong(tableSequence);
     return new Message(TAG, encoder.toByteArray());
   }
 }

@@ -117,7 +117,11 @@ public final class Membership implements HeartbeatWriter.Listener {
   @Override
   public Heartbeat createHeartbeat() {
     status = workers.createStatus();
-    return new Heartbeat(context.self().withLeaving(isLeaving), status, workers.createReports());
+    return new Heartbeat(
+        context.self().withLeaving(isLeaving),
+        status,
+        workers.createReports(),
+        Math.max(0, tableFollower.getFollower().getNextSequence()));
   }
 
   @Override

@@ -28,11 +28,12 @@ class FormatTest {
         new Heartbeat(
             MEMBER,
             new MemberStatus(3, 2, 1, List.of("l")),
-            List.of(new Report(Report.Kind.FENCED, -1, 5, 6)));
-    String hex = MEMBER_HEX + "03020101016c" + "0102" + "ffffffffffffffffff01" + "0506";
+            List.of(new Report(Report.Kind.FENCED, -1, 5, 6)),
+            7);
+    String hex = MEMBER_HEX + "03020101016c" + "0102" + "ffffffffffffffffff01" + "0506" + "07";
 
     assertThat(HexFormat.of().formatHex(heartbeat.encodeMessage().body())).isEqualTo(hex);
-    assertThat(Heartbeat.decodeMessage(readRecord("817f" + "01" + "2100" + hex + "00")))
+    assertThat(Heartbeat.decodeMessage(readRecord("817f" + "01" + "2200" + hex + "00")))
         .as("with a trailing field")
         .isEqualTo(heartbeat);
   }
