@@ -50,4 +50,34 @@ class BenchIT {
       runner.stopCluster();
     }
   }
+
+  @Test
+  void verifiesEveryStateOfAGroupWhoseMemberIsKilled(@TempDir Path directory) throws Exception {
+    Files.writeString(
+        directory.resolve("workload.yaml"),
+        """
+        logs: 12
+        rate: 200
+        duration: 3s
+        warmUp: 2s
+        drainTimeout: 2m
+        group:
+          enabled: true
+          snapshotInterval: 16KiB
+          stateSize: 1KiB
+          failures: [{at: 1s, processIndex: 0}]
+        """);
+    var runner = new CommandRunner(directory);
+    runner.startCluster("");
+    try {
+      String command = "bench run --workload workload.yaml --processes 2 --keep-logs -o json";
+      JsonNode summary = runner.runSuccessfully(command).parseJson();
+
+      assertThat(summary.at("/unverifiedLogCount").asLong()).isZero();
+      assertThat(summary.at("/totals/snapshots").asLong()).isPositive();
+      assertThat(summary.at("/group/movePauseMs").isObject()).isTrue();
+    } finally {
+      runner.stopCluster();
+    }
+  }
 }

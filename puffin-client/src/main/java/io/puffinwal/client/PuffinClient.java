@@ -1,5 +1,7 @@
 package io.puffinwal.client;
 
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -125,6 +127,14 @@ public interface PuffinClient extends AutoCloseable {
    * @throws UnsupportedOperationException only in an application's own implementation
    */
   default CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix) {
+    return prepareTakeovers(scratchLogPrefix, ChronoUnit.FOREVER.getDuration());
+  }
+
+  /**
+   * Like {@link #prepareTakeovers(String)}, but starts no scratch takeover after {@code
+   * maxDuration}. One second loads the classes and compiles the most frequent methods.
+   */
+  default CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix, Duration maxDuration) {
     throw createUnsupportedException("prepareTakeovers");
   }
 
@@ -239,6 +249,15 @@ public interface PuffinClient extends AutoCloseable {
    */
   default List<LoopStallMetrics> getLoopStalls() {
     return List.of();
+  }
+
+  /**
+   * Returns how many bytes the replays of one I/O thread may have in flight now. A replay's rate is
+   * at most that per round trip; see {@link PuffinClientBuilder#setMinReadWindowBytes}. It is 0 in
+   * an implementation that measures nothing.
+   */
+  default int getReadWindowBytes() {
+    return 0;
   }
 
   /**

@@ -87,6 +87,9 @@ public final class PuffinMeterBinder implements MeterBinder {
                     source -> (double) getter.applyAsLong(source.getMetrics()))
                 .tags(tags)
                 .register(registry));
+    Gauge.builder(PREFIX + "read.window.bytes", client, PuffinClient::getReadWindowBytes)
+        .tags(tags)
+        .register(registry);
     LatencySnapshot snapshot = new LatencySnapshot(registry.config().clock());
     createTimer(
             "append.latency",

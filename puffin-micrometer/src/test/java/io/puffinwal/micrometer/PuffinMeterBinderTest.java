@@ -37,6 +37,7 @@ class PuffinMeterBinderTest {
                     case "getMetrics" ->
                         new ClientMetrics(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13);
                     case "getLoopStalls" -> stalls;
+                    case "getReadWindowBytes" -> 4096;
                     default -> buckets;
                   });
 
@@ -67,6 +68,11 @@ class PuffinMeterBinderTest {
         .hasSameSizeAs(ClientMetrics.class.getRecordComponents())
         .map(meter -> (int) meter.measure().iterator().next().getValue())
         .containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13);
+  }
+
+  @Test
+  void exportsTheReadWindow() {
+    assertThat(registry.get("puffin.client.read.window.bytes").gauge().value()).isEqualTo(4096);
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,10 @@ public final class OwnerGroupBuilder<S extends LogState> {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerGroupBuilder.class);
   static final Duration MIN_TIMEOUT = Duration.ofMillis(100);
   private static final Duration MAX_DURATION = Duration.ofHours(1);
+
+  /** How long a join waits for the scratch takeovers that are running at the end of the warm-up. */
+  private static final Duration WARM_UP_OVERRUN = Duration.ofSeconds(1);
+
   private static final int MIN_CALLBACK_THREAD_COUNT = 16;
 
   private final PuffinClient client;
@@ -45,6 +50,7 @@ public final class OwnerGroupBuilder<S extends LogState> {
   private Duration failureTimeout = Duration.ofSeconds(1);
   private Duration rebalanceDelay = Duration.ofSeconds(3);
   private Duration callbackTimeout = Duration.ofSeconds(30);
+  private Duration warmUpDuration = Duration.ofSeconds(1);
   private boolean acceptsStandbys = true;
   private long snapshotIntervalBytes = 2 << 20;
   private @Nullable SnapshotStore snapshotStore;
@@ -116,6 +122,16 @@ public final class OwnerGroupBuilder<S extends LogState> {
   }
 
   /**
+   * Sets how long {@link #joinGroup} first {@linkplain PuffinClient#prepareTakeovers(String,
+   * Duration) takes over scratch logs}, so that a fresh JVM's first takeovers are fast. The default
+   * is 1 s. Zero skips it, which suits tests.
+   */
+  public OwnerGroupBuilder<S> setWarmUpDuration(Duration duration) {
+    warmUpDuration = checkDuration("warmUpDuration", duration, Duration.ZERO);
+    return this;
+  }
+
+  /**
    * Sets whether this member keeps standbys, which it does by default. Without them a log needs
    * half the memory and no second read, but a failover loads its snapshot and replays the rest.
    */
@@ -175,17 +191,21 @@ public final class OwnerGroupBuilder<S extends LogState> {
     return startMember(
         loop,
         callbackExecutor == null ? createCallbackExecutor(loop) : callbackExecutor,
-        loop.getFatalError());
+        loop.getFatalError(),
+        warmUpDuration);
   }
 
-  /** For simulation: like {@link #joinGroup}, without threads of its own. */
+  /** For simulation: like {@link #joinGroup}, without threads of its own or a warm-up. */
   public CompletableFuture<OwnerGroup<S>> joinGroupOnLoop(GroupLoop loop) {
     return startMember(
-        loop, callbackExecutor == null ? loop : callbackExecutor, new CompletableFuture<>());
+        loop,
+        callbackExecutor == null ? loop : callbackExecutor,
+        new CompletableFuture<>(),
+        Duration.ZERO);
   }
 
   private CompletableFuture<OwnerGroup<S>> startMember(
-      GroupLoop loop, Executor executor, CompletableFuture<Throwable> fatalError) {
+      GroupLoop loop, Executor executor, CompletableFuture<Throwable> fatalError, Duration warmUp) {
     if (logs == null) {
       throw new IllegalStateException("Call setLogNames before joining the group.");
     }
@@ -211,12 +231,12 @@ public final class OwnerGroupBuilder<S extends LogState> {
             executor,
             callbackTimeout);
     CompletableFuture<OwnerGroup<S>> result = new SerialExecutor.CallbackFuture<>();
-    loop.execute(
+    Runnable start =
         () -> {
           LogHost<S> host = new LogHost<>(client, loop, hostSettings);
           Membership membership = new Membership(client, loop, settings, host);
           OwnerGroup<S> group = new OwnerGroup<>(settings, host, membership);
-          var unused =
+          var unusedStop =
               fatalError.thenAccept(
                   cause -> {
                     LOG.error("Member stopped after an error: group={}", group.getName(), cause);
@@ -237,8 +257,20 @@ public final class OwnerGroupBuilder<S extends LogState> {
                       executor);
           var unusedLeave =
               result.exceptionallyCompose(failure -> group.leaveGroup().thenApply(cause -> group));
-        });
+        };
+    var unused = warmUpClient(settings, warmUp).thenRun(() -> loop.execute(start));
     return result;
+  }
+
+  /** Never fails, because the member's first open then reports the cause. */
+  private CompletableFuture<?> warmUpClient(MemberSettings settings, Duration duration) {
+    if (duration.isZero()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return client
+        .prepareTakeovers(names.getWarmUpPrefix(settings.memberName()), duration)
+        .handle((result, failure) -> true)
+        .completeOnTimeout(false, duration.plus(WARM_UP_OVERRUN).toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Each log has at most one task in the queue. Idle threads exit, so it needs no shutdown. */

@@ -602,6 +602,13 @@ class HandoverTest {
   }
 
   @Test
+  void warmUpStartsNoTakeoverAfterItsDuration() {
+    client.prepareTakeovers("scratch/", Duration.ZERO).join();
+
+    assertThat(client.listLogs("scratch/").join()).isEmpty();
+  }
+
+  @Test
   @Tag("slow")
   void warmsUpTwiceAtOnceWithoutTouchingAnApplicationLog() {
     CompletableFuture.allOf(client.prepareTakeovers("ledger/"), client.prepareTakeovers("ledger/"))

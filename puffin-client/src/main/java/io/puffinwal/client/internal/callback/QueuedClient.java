@@ -84,6 +84,11 @@ public final class QueuedClient implements PuffinClient {
   }
 
   @Override
+  public CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix, Duration maxDuration) {
+    return createQueue().wrapFuture(client.prepareTakeovers(scratchLogPrefix, maxDuration));
+  }
+
+  @Override
   public LogReader openReader(String name) {
     return new QueuedReader(client.openReader(name), createQueue());
   }
@@ -174,6 +179,11 @@ public final class QueuedClient implements PuffinClient {
   @Override
   public List<LoopStallMetrics> getLoopStalls() {
     return client.getLoopStalls();
+  }
+
+  @Override
+  public int getReadWindowBytes() {
+    return client.getReadWindowBytes();
   }
 
   @Override

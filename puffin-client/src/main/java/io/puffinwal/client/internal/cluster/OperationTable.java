@@ -92,6 +92,10 @@ public final class OperationTable {
     }
   }
 
+  public boolean isEmpty() {
+    return oldest == null;
+  }
+
   void advanceTick() {
     long nowNanos = loop.getNanoTime();
     loopDelayNanos = getLoopDelayNanos(nowNanos);

@@ -11,14 +11,15 @@ import java.time.Duration;
  * Thread-safe.
  */
 public final class ReadWindow {
-  static final int MIN_BYTES = 256 << 10;
+  public static final int DEFAULT_MIN_BYTES = 256 << 10;
 
   /** The tolerated standing queue. */
   private static final long TARGET_DELAY_NANOS = Duration.ofMillis(3).toNanos();
 
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
-  private int windowBytes = MIN_BYTES;
+  private final int minBytes;
+  private int windowBytes;
 
   /** The usual least latency of an interval in which pages form no queue. */
   private long baseLatencyNanos;
@@ -30,12 +31,18 @@ public final class ReadWindow {
   private long intervalLatencyNanos;
   private long intervalPageBytes;
 
+  /** The window never falls below {@code minBytes}, whatever the latency. */
+  public ReadWindow(int minBytes) {
+    this.minBytes = minBytes;
+    windowBytes = minBytes;
+  }
+
   /** Records the time from sending a frame to its commit. */
   public synchronized void recordCommit(long latencyNanos, long nowNanos) {
     if (!hasRecentCommit(nowNanos)) {
       baseLatencyNanos = latencyNanos;
       minBaseLatencyNanos = latencyNanos;
-      windowBytes = MIN_BYTES;
+      windowBytes = minBytes;
     } else if (nowNanos >= intervalEndNanos) {
       adjustWindow();
     } else {
@@ -68,11 +75,11 @@ public final class ReadWindow {
   private void adjustWindow() {
     long delayNanos = intervalLatencyNanos - baseLatencyNanos;
     // A delay that persists at the least window has another cause.
-    if (delayNanos < 0 || windowBytes == MIN_BYTES) {
+    if (delayNanos < 0 || windowBytes == minBytes) {
       baseLatencyNanos += delayNanos / 8;
     }
     minBaseLatencyNanos = Math.min(minBaseLatencyNanos, baseLatencyNanos);
-    if (windowBytes > MIN_BYTES) {
+    if (windowBytes > minBytes) {
       // Pages may have replaced that cause by now, so a much higher base has to be measured again.
       long excessNanos = baseLatencyNanos - minBaseLatencyNanos - TARGET_DELAY_NANOS;
       baseLatencyNanos -= Math.max(0, excessNanos) / 4;
@@ -81,6 +88,6 @@ public final class ReadWindow {
         delayNanos > TARGET_DELAY_NANOS
             ? -windowBytes / 4
             : Math.min(intervalPageBytes - windowBytes / 32, windowBytes / 4);
-    windowBytes = (int) Math.max(MIN_BYTES, Math.min(Read.WINDOW_BYTES, windowBytes + changeBytes));
+    windowBytes = (int) Math.max(minBytes, Math.min(Read.WINDOW_BYTES, windowBytes + changeBytes));
   }
 }

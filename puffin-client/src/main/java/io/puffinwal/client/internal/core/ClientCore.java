@@ -33,6 +33,7 @@ import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -91,7 +92,7 @@ public class ClientCore implements PuffinClient {
     sharedReads =
         new SharedReadState(
             new Semaphore(settings.totalReadAheadBytes()),
-            new ReadWindow(),
+            new ReadWindow(settings.minReadWindowBytes()),
             this::createReader,
             new ConcurrentHashMap<>(),
             new UnknownAppendTable());
@@ -132,9 +133,17 @@ public class ClientCore implements PuffinClient {
   }
 
   @Override
+<<<<<<< HEAD
   public CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix) {
     CompletableFuture<Void> warmUp = new WarmUp(this, scratchLogPrefix).runRounds();
     pool.getShards().forEach(shard -> shard.openConnections(HomeNodes::connectCallPaths));
+=======
+  public CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix, Duration maxDuration) {
+    EventLoop loop = pool.getShards().get(0).cluster().getLoop();
+    CompletableFuture<Void> warmUp =
+        new WarmUp(this, scratchLogPrefix, loop::getNanoTime, maxDuration).runRounds();
+    pool.getShards().forEach(shard -> shard.connectNodes(TrafficClass.CONTROL));
+>>>>>>> 5ad8f627 (Prepare a fresh process for its first takeovers)
     for (ClientShard shard : getReaderPool().getShards()) {
       shard.openConnections(HomeNodes::connectCallPaths);
       shard.openConnections(HomeNodes::connectBulkChannels);
@@ -250,8 +259,30 @@ public class ClientCore implements PuffinClient {
   }
 
   @Override
+  public int getReadWindowBytes() {
+    return sharedReads
+        .window()
+        .getWindowBytes(pool.getShards().get(0).cluster().getLoop().getNanoTime());
+  }
+
+  @Override
   public void close() {
     closeShards(new ClosedException("Client is closed."));
+  }
+
+  /**
+   * Opens the connections of a takeover once the cluster state is known, unless a call is waiting
+   * by then. A short program would wait for handshakes with nodes that it never needs.
+   */
+  final void connectIfIdle() {
+    for (ClientShard shard : pool.getShards()) {
+      shard.runWhenReady(
+          () -> {
+            if (readerPool.getShards().isEmpty() && shard.cluster().getOperations().isEmpty()) {
+              shard.connectNodes(TrafficClass.CONTROL);
+            }
+          });
+    }
   }
 
   /** Makes every shard fail its pending calls with {@code cause}. Idempotent; does not wait. */

@@ -44,6 +44,7 @@ public final class ThreadedClient extends ClientCore {
     this.threads = threads;
     writerStalls =
         runtimes.stream().limit(runtimes.size() / 2).map(NettyRuntime::getStalls).toList();
+    connectIfIdle();
   }
 
   private static List<Transport> createTransports(List<NettyRuntime> runtimes) {

@@ -9,11 +9,14 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.protocol.LogName;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Takes over scratch logs until the JVM has compiled that path. Thread-safe. */
 public final class WarmUp {
@@ -27,9 +30,15 @@ public final class WarmUp {
 
   private final PuffinClient client;
   private final String namePrefix;
+  private final BooleanSupplier isExpired;
 
-  public WarmUp(PuffinClient client, String scratchLogPrefix) {
+  /** No round starts later than {@code maxDuration} from now, by {@code nanoClock}. */
+  public WarmUp(
+      PuffinClient client, String scratchLogPrefix, LongSupplier nanoClock, Duration maxDuration) {
     this.client = client;
+    long startNanos = nanoClock.getAsLong();
+    isExpired =
+        () -> Duration.ofNanos(nanoClock.getAsLong() - startNanos).compareTo(maxDuration) >= 0;
     namePrefix = scratchLogPrefix + "puffin-warm-up-";
     LogName.of(namePrefix + (LOG_COUNT - 1));
   }
@@ -38,15 +47,18 @@ public final class WarmUp {
   public CompletableFuture<Void> runRounds() {
     CompletableFuture<?>[] lastRounds =
         new CompletableFuture<?>[HandoverScheduler.CONCURRENT_HANDOVER_COUNT];
-    Arrays.fill(lastRounds, CompletableFuture.completedFuture(true));
-    for (int round = 0; round < ROUND_COUNT; round++) {
-      String name = namePrefix + round % LOG_COUNT;
-      int index = round % lastRounds.length;
-      lastRounds[index] = lastRounds[index].thenCompose(previous -> runRound(name));
-    }
+    Arrays.setAll(lastRounds, this::runRoundsFrom);
     CompletableFuture<Void> start = new ClientFuture<>();
     start.complete(null);
     return start.thenCompose(started -> CompletableFuture.allOf(lastRounds));
+  }
+
+  private CompletableFuture<Void> runRoundsFrom(int round) {
+    return round >= ROUND_COUNT || isExpired.getAsBoolean()
+        ? CompletableFuture.allOf()
+        : runRound(namePrefix + round % LOG_COUNT)
+            .thenCompose(
+                previous -> runRoundsFrom(round + HandoverScheduler.CONCURRENT_HANDOVER_COUNT));
   }
 
   private CompletableFuture<Void> runRound(String name) {

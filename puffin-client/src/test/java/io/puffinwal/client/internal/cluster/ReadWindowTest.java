@@ -14,14 +14,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ReadWindowTest {
   private static final int PHASE_MILLIS = 10_000;
 
-  private final ReadWindow window = new ReadWindow();
+  private final ReadWindow window = new ReadWindow(ReadWindow.DEFAULT_MIN_BYTES);
 
   @Test
   void limitsOnlyAClientThatAppends() {
     assertThat(window.getWindowBytes(0)).isEqualTo(Read.WINDOW_BYTES);
 
     window.recordCommit(1_000_000, 0);
-    assertThat(window.getWindowBytes(0)).isEqualTo(ReadWindow.MIN_BYTES);
+    assertThat(window.getWindowBytes(0)).isEqualTo(ReadWindow.DEFAULT_MIN_BYTES);
 
     assertThat(window.getWindowBytes(Duration.ofSeconds(2).toNanos())).isEqualTo(Read.WINDOW_BYTES);
   }
@@ -100,7 +100,17 @@ final class ReadWindowTest {
     recordUndelayedCommits(PHASE_MILLIS, Integer.MAX_VALUE);
 
     assertThat(window.getWindowBytes(2 * PHASE_MILLIS * 1_000_000L))
-        .isEqualTo(ReadWindow.MIN_BYTES);
+        .isEqualTo(ReadWindow.DEFAULT_MIN_BYTES);
+  }
+
+  @Test
+  void staysAtItsMinimumWhileTheLatencyRises() {
+    var raised = new ReadWindow(2 << 20);
+    for (long millis = 0; millis < 1000; millis++) {
+      raised.recordCommit((millis + 1) * 1_000_000, millis * 1_000_000);
+
+      assertThat(raised.getWindowBytes(millis * 1_000_000)).isEqualTo(2 << 20);
+    }
   }
 
   private void recordUndelayedCommits(int startMillis, int pageLatencyMillis) {

@@ -59,6 +59,11 @@ public record GroupLogNames(String groupName) {
     return ROOT_PREFIX + groupName + "/joins";
   }
 
+  /** Members share a few sets of scratch logs, because a log leaves an entry even if deleted. */
+  public String getWarmUpPrefix(String memberName) {
+    return ROOT_PREFIX + groupName + "/warm-up/" + Math.floorMod(memberName.hashCode(), 16) + "/";
+  }
+
   String getHeartbeatPrefix() {
     return ROOT_PREFIX + groupName + "/members/";
   }
