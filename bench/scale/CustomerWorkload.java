@@ -208,6 +208,7 @@ final class CustomerWorkload {
             64 << 20,
             4 << 20,
             64 << 20,
+            256 << 10,
             PlacementPolicy.AFFINITY,
             forwarding);
     List<ClientCore.Transport> transports =

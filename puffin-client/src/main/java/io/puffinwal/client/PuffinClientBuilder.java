@@ -3,6 +3,7 @@ package io.puffinwal.client;
 import io.puffinwal.client.internal.callback.QueuedClient;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ForwardingSettings;
+import io.puffinwal.client.internal.cluster.ReadWindow;
 import io.puffinwal.client.internal.core.ClientCore;
 import io.puffinwal.client.internal.core.ThreadedClient;
 import io.puffinwal.protocol.Limits;
@@ -35,6 +36,7 @@ public final class PuffinClientBuilder {
   private Duration operationTimeout = Duration.ofSeconds(10);
   private Duration outcomeRetention = Duration.ofDays(1);
   private ForwardingSettings forwarding = ForwardingSettings.DEFAULT;
+  private int minReadWindowBytes = ReadWindow.DEFAULT_MIN_BYTES;
   private int maxEntryItemCount = 512;
   private Map<String, Long> firstSequences = Map.of();
   private Map<String, Long> lastSourceEpochs = Map.of();
@@ -205,6 +207,18 @@ public final class PuffinClientBuilder {
   }
 
   /**
+   * Sets the least number of bytes that the replays of one I/O thread keep in flight, up to 8 MiB.
+   * While the client appends, that {@linkplain PuffinClient#getReadWindowBytes window} shrinks
+   * whenever commits slow down. A greater minimum makes replays faster at the cost of the appends'
+   * latency on a saturated link. Default: 256 KiB.
+   */
+  public PuffinClientBuilder setMinReadWindowBytes(int byteCount) {
+    checkMinimum("minReadWindowBytes", byteCount, ReadWindow.DEFAULT_MIN_BYTES);
+    minReadWindowBytes = Math.min(byteCount, Read.WINDOW_BYTES);
+    return this;
+  }
+
+  /**
    * Sets the number of I/O threads for writers; readers have as many of their own. Each has its own
    * connections. Default: one per 1,000 open writers or streams, up to a quarter of the processors
    * and at most 4. Set it if fewer logs need more than about 150,000 appends per second.
@@ -267,7 +281,8 @@ public final class PuffinClientBuilder {
   }
 
   /**
-   * Starts the client's I/O threads. The client connects in the background. Without a cluster id,
+   * Starts the client's I/O threads. The client connects in the background: to the nodes that its
+   * first calls need, or, if it has none yet, to those that a takeover needs. Without a cluster id,
    * this method first resolves the hosts of the endpoints.
    *
    * @throws IllegalArgumentException if the {@linkplain #setClusterId cluster id} is missing or
@@ -354,6 +369,7 @@ public final class PuffinClientBuilder {
         maxPendingBytes,
         readAheadBytes,
         (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16),
+        minReadWindowBytes,
         placementPolicy,
         forwarding);
   }

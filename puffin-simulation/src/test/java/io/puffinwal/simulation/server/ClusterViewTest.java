@@ -65,6 +65,7 @@ class ClusterViewTest extends MetadataFixture {
             1 << 20,
             1 << 20,
             1 << 20,
+            ReadWindow.DEFAULT_MIN_BYTES,
             PlacementPolicy.HASH,
             ForwardingSettings.DEFAULT);
     view =
@@ -73,7 +74,7 @@ class ClusterViewTest extends MetadataFixture {
             network.createEndpoint(loop),
             settings,
             new AtomicReference<>(CLUSTER_ID),
-            new ReadWindow());
+            new ReadWindow(ReadWindow.DEFAULT_MIN_BYTES));
     view.start(null);
     runUntilIdle();
     assertThat(view.getState()).isEqualTo(getState());

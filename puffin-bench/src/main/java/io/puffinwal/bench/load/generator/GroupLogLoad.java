@@ -10,6 +10,7 @@ import io.puffinwal.ownership.NotOwnerException;
 import io.puffinwal.ownership.OwnerGroup;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -184,7 +185,9 @@ final class GroupLogLoad {
 
   private void handleResponse(Request request, Throwable failure) {
     if (failure != null) {
-      handleFailure(failure instanceof CompletionException ? failure.getCause() : failure);
+      handleFailure(
+          Objects.requireNonNullElse(
+              failure instanceof CompletionException ? failure.getCause() : null, failure));
       return;
     }
     long nowNanos = run.clock().getNanos();

@@ -26,5 +26,6 @@ public record ClientSettings(
     long maxPendingBytes,
     int readAheadBytes,
     int totalReadAheadBytes,
+    int minReadWindowBytes,
     PlacementPolicy placementPolicy,
     ForwardingSettings forwarding) {}

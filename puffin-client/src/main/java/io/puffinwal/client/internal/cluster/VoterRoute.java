@@ -81,6 +81,7 @@ public class VoterRoute<C extends RequestChannel> {
   }
 
   /** Returns the index of the zone whose voter {@code channel} leads to, or -1. */
+  @SuppressWarnings("ReferenceEquality") // A channel is identified by its object.
   public int findZoneIndex(RequestChannel channel) {
     update();
     for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {

@@ -133,17 +133,11 @@ public class ClientCore implements PuffinClient {
   }
 
   @Override
-<<<<<<< HEAD
-  public CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix) {
-    CompletableFuture<Void> warmUp = new WarmUp(this, scratchLogPrefix).runRounds();
-    pool.getShards().forEach(shard -> shard.openConnections(HomeNodes::connectCallPaths));
-=======
   public CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix, Duration maxDuration) {
     EventLoop loop = pool.getShards().get(0).cluster().getLoop();
     CompletableFuture<Void> warmUp =
         new WarmUp(this, scratchLogPrefix, loop::getNanoTime, maxDuration).runRounds();
-    pool.getShards().forEach(shard -> shard.connectNodes(TrafficClass.CONTROL));
->>>>>>> 5ad8f627 (Prepare a fresh process for its first takeovers)
+    pool.getShards().forEach(shard -> shard.openConnections(HomeNodes::connectCallPaths));
     for (ClientShard shard : getReaderPool().getShards()) {
       shard.openConnections(HomeNodes::connectCallPaths);
       shard.openConnections(HomeNodes::connectBulkChannels);
@@ -276,10 +270,10 @@ public class ClientCore implements PuffinClient {
    */
   final void connectIfIdle() {
     for (ClientShard shard : pool.getShards()) {
-      shard.runWhenReady(
-          () -> {
+      shard.openConnections(
+          homeNodes -> {
             if (readerPool.getShards().isEmpty() && shard.cluster().getOperations().isEmpty()) {
-              shard.connectNodes(TrafficClass.CONTROL);
+              homeNodes.connectCallPaths();
             }
           });
     }
