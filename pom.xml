@@ -364,6 +364,26 @@
           <artifactId>maven-resources-plugin</artifactId>
           <version>3.5.0</version>
         </plugin>
+        <!-- Lists the libraries that an artifact bundles, with their licenses, as THIRD-PARTY.txt. -->
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>license-maven-plugin</artifactId>
+          <version>2.7.1</version>
+          <configuration>
+            <excludedGroups>io\.puffinwal</excludedGroups>
+            <includedScopes>compile,runtime</includedScopes>
+            <failOnMissing>true</failOnMissing>
+            <outputDirectory>${project.build.outputDirectory}/META-INF</outputDirectory>
+          </configuration>
+          <executions>
+            <execution>
+              <phase>prepare-package</phase>
+              <goals>
+                <goal>add-third-party</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
         <!-- Moves every dependency except SLF4J and JSpecify into the jar, under shade.prefix. -->
         <plugin>
           <artifactId>maven-shade-plugin</artifactId>
@@ -544,6 +564,7 @@
             <artifactId>maven-javadoc-plugin</artifactId>
             <configuration>
               <doclint>all,-missing</doclint>
+              <excludePackageNames>*.internal:*.internal.*</excludePackageNames>
               <quiet>true</quiet>
             </configuration>
             <executions>

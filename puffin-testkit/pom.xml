@@ -43,6 +43,10 @@
         <directory>${project.basedir}/target/release</directory>
         <plugins>
           <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>license-maven-plugin</artifactId>
+          </plugin>
+          <plugin>
             <artifactId>maven-shade-plugin</artifactId>
             <configuration>
               <artifactSet>
