@@ -196,6 +196,15 @@ public interface PuffinClient extends AutoCloseable {
   CompletableFuture<List<ConsumerInfo>> listConsumers();
 
   /**
+   * Like {@link #listConsumers}, with the owner and the state of each.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default CompletableFuture<List<ConsumerDescription>> describeConsumers() {
+    throw createUnsupportedException("describeConsumers");
+  }
+
+  /**
    * Returns the cursor and the lag of a consumer in each of its logs, sorted by log name. Queries
    * each log.
    *

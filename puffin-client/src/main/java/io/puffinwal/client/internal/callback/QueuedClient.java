@@ -4,6 +4,7 @@ import io.puffinwal.client.AppendLatencyBucket;
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.ClientMetrics;
 import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerDescription;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.EventConsumer;
@@ -130,6 +131,11 @@ public final class QueuedClient implements PuffinClient {
   @Override
   public CompletableFuture<List<ConsumerInfo>> listConsumers() {
     return createQueue().wrapFuture(client.listConsumers());
+  }
+
+  @Override
+  public CompletableFuture<List<ConsumerDescription>> describeConsumers() {
+    return createQueue().wrapFuture(client.describeConsumers());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.consumer;
 
 import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerDescription;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.EventConsumer;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +92,24 @@ public final class ConsumerService {
   }
 
   public void listConsumers(CompletableFuture<List<ConsumerInfo>> future) {
+    listRegistrations(
+        consumer -> new ConsumerInfo(consumer.name().name(), consumer.name().logPrefix()), future);
+  }
+
+  public void describeConsumers(CompletableFuture<List<ConsumerDescription>> future) {
+    listRegistrations(
+        consumer ->
+            new ConsumerDescription(
+                consumer.getId(),
+                consumer.name().name(),
+                consumer.name().logPrefix(),
+                consumer.principal(),
+                consumer.isExpired()),
+        future);
+  }
+
+  private <T> void listRegistrations(
+      Function<ConsumerRegistration, T> describe, CompletableFuture<List<T>> future) {
     Scope scope = startOperation("listConsumers", "*", future);
     readRegistry(
         scope,
@@ -98,10 +118,8 @@ public final class ConsumerService {
           scope.end();
           future.complete(
               registry.registrations().stream()
-                  .map(
-                      consumer ->
-                          new ConsumerInfo(consumer.name().name(), consumer.name().logPrefix()))
-                  .sorted(Comparator.comparing(ConsumerInfo::name))
+                  .sorted(Comparator.comparing(consumer -> consumer.name().name()))
+                  .map(describe)
                   .toList());
         });
   }

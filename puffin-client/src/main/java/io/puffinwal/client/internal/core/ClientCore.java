@@ -5,6 +5,7 @@ import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.ClientMetrics;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerDescription;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.EventConsumer;
@@ -199,6 +200,11 @@ public class ClientCore implements PuffinClient {
   @Override
   public CompletableFuture<List<ConsumerInfo>> listConsumers() {
     return submitConsumerCall(ConsumerService::listConsumers);
+  }
+
+  @Override
+  public CompletableFuture<List<ConsumerDescription>> describeConsumers() {
+    return submitConsumerCall(ConsumerService::describeConsumers);
   }
 
   @Override
