@@ -21,6 +21,7 @@
     <module>puffin-migration</module>
     <module>puffin-testkit</module>
     <module>puffin-restore</module>
+    <module>puffin-backup</module>
     <module>puffin-simulation</module>
     <module>puffin-console</module>
     <module>puffin-bench</module>
@@ -137,6 +138,11 @@
       <dependency>
         <groupId>io.puffinwal</groupId>
         <artifactId>puffin-restore</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.puffinwal</groupId>
+        <artifactId>puffin-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,122 @@
+package io.puffinwal.backup;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.puffinwal.backup.format.Receipt;
+import io.puffinwal.backup.format.Sha256;
+import io.puffinwal.backup.format.Timeline;
+import io.puffinwal.backup.read.ConcurrentRequests;
+import io.puffinwal.backup.read.ShardReader;
+import io.puffinwal.backup.read.ShardVerifier;
+import io.puffinwal.backup.read.ShardView;
+import io.puffinwal.backup.store.DamagedObjectException;
+import io.puffinwal.backup.store.ObjectStore;
+import io.puffinwal.backup.store.ObjectStore.StoredObject;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/** Verifies the receipts, the shards and the head hashes of one timeline. */
+final class BackupVerifier {
+  /** Each shard holds a few blocks and windows. */
+  private static final int MAX_CONCURRENCY = 8;
+
+  private final ObjectStore store;
+  private final Timeline timeline;
+  private final List<ShardReader> shards;
+  private final List<String> problems = new ArrayList<>();
+
+  private BackupVerifier(ObjectStore store, Timeline timeline, List<ShardReader> shards) {
+    this.store = store;
+    this.timeline = timeline;
+    this.shards = shards;
+  }
+
+  /** {@code shards} must not have listed their runs yet. */
+  static Verification verifyObjects(
+      ObjectStore store,
+      Timeline timeline,
+      List<ShardReader> shards,
+      List<HeadHash> earlierHeads,
+      LongConsumer onBytesRead)
+      throws IOException {
+    var verifier = new BackupVerifier(store, timeline, shards);
+    verifier.verifyShards(verifier.readUploadCounts(), onBytesRead);
+    return verifier.problems.isEmpty()
+        ? verifier.verifyHeads(earlierHeads)
+        : new Verification(timeline.number(), verifier.problems, null, null);
+  }
+
+  private long[] readUploadCounts() throws IOException {
+    long[] uploadCounts = new long[shards.size()];
+    String directory = Receipt.getDirectory(timeline);
+    for (StoredObject object : store.listObjects(directory, "")) {
+      try {
+        List<Long> counts = Receipt.readReceipt(store, object.key()).uploadCounts();
+        for (int index = 0; index < Math.min(uploadCounts.length, counts.size()); index++) {
+          uploadCounts[index] = Math.max(uploadCounts[index], counts.get(index));
+        }
+      } catch (DamagedObjectException e) {
+        // A running instance deletes each receipt after it has written the next.
+        if (store.listObjects(directory, "").contains(object)) {
+          problems.add(String.valueOf(e.getMessage()));
+        }
+      }
+    }
+    return uploadCounts;
+  }
+
+  private void verifyShards(long[] uploadCounts, LongConsumer onBytesRead) throws IOException {
+    ConcurrentRequests.mapAll(
+            store,
+            IntStream.range(0, shards.size()).boxed().toList(),
+            MAX_CONCURRENCY,
+            index -> {
+              try {
+                ShardVerifier.verifyShard(shards.get(index), uploadCounts[index], onBytesRead);
+                return Optional.<String>empty();
+              } catch (DamagedObjectException e) {
+                return Optional.of(String.valueOf(e.getMessage()));
+              }
+            })
+        .forEach(problem -> problem.ifPresent(problems::add));
+  }
+
+  private Verification verifyHeads(List<HeadHash> earlierHeads) throws IOException {
+    long watermarkMillis = TimeRange.readRange(shards).watermarkMillis();
+    long expiryMillis = Collections.max(ShardReader.queryAll(shards, ShardView::getExpiryMillis));
+    for (HeadHash head : earlierHeads) {
+      if (head.watermarkMillis() > watermarkMillis) {
+        problems.add(
+            "The backup has lost history, because it ends before the head hash: head=%s watermark=%s"
+                .formatted(head, Instant.ofEpochMilli(watermarkMillis)));
+      } else if (head.watermarkMillis() <= expiryMillis) {
+        problems.add(
+            "Retention has removed the history of the head hash: head=%s expiryTime=%s"
+                .formatted(head, Instant.ofEpochMilli(expiryMillis)));
+      } else if (!computeHead(head.watermarkMillis()).equals(head)) {
+        problems.add("The history differs from the head hash: head=" + head);
+      }
+    }
+    return new Verification(
+        timeline.number(),
+        problems,
+        problems.isEmpty() && watermarkMillis > expiryMillis ? computeHead(watermarkMillis) : null,
+        expiryMillis == 0 ? null : Instant.ofEpochMilli(expiryMillis));
+  }
+
+  private HeadHash computeHead(long watermarkMillis) throws IOException {
+    MessageDigest digest = Sha256.createDigest();
+    ShardReader.queryAll(shards, view -> view.findUploadsAround(watermarkMillis).getLast().hash())
+        .forEach(hash -> digest.update(hash.getBytes(US_ASCII)));
+    return new HeadHash(
+        timeline.number(), watermarkMillis, HexFormat.of().formatHex(digest.digest()));
+  }
+}

@@ -1,0 +1,190 @@
+package io.puffinwal.backup;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.puffinwal.backup.format.LogTail;
+import io.puffinwal.backup.format.LogVersion;
+import io.puffinwal.backup.format.StoredConsumer;
+import io.puffinwal.backup.format.UploadSummary;
+import io.puffinwal.backup.read.ConcurrentRequests;
+import io.puffinwal.backup.read.ShardReader;
+import io.puffinwal.backup.read.ShardView;
+import io.puffinwal.restore.SourceConsumer;
+import io.puffinwal.restore.SourceLog;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the range of each log, and the cursor of each consumer, at one time. */
+final class RestorePlanner {
+  /** Few shards at once, so that their manifests stay in the cache. */
+  private static final int SHARD_CONCURRENCY = 2;
+
+  private static final int LOG_CONCURRENCY = 32;
+
+  private record PlannedLog(SourceLog log, Map<String, Long> cursorsByConsumerName) {}
+
+  private final long timeMillis;
+  private final String logPrefix;
+  private final Collection<StoredConsumer> consumers;
+
+  private RestorePlanner(long timeMillis, String logPrefix, Collection<StoredConsumer> consumers) {
+    this.timeMillis = timeMillis;
+    this.logPrefix = logPrefix;
+    this.consumers = consumers;
+  }
+
+  /** See {@link Backup#planRestore}. */
+  static RestorePoint planRestore(
+      List<ShardReader> shards, @Nullable Instant time, String logPrefix) throws IOException {
+    TimeRange range = TimeRange.readRange(shards);
+    long timeMillis = time == null ? range.watermarkMillis() : time.toEpochMilli();
+    checkTime(range, timeMillis);
+    var planner =
+        new RestorePlanner(timeMillis, logPrefix, listConsumers(shards, timeMillis, logPrefix));
+    List<PlannedLog> logs = new ArrayList<>();
+    ConcurrentRequests.mapAll(
+            shards.getFirst().getStore(),
+            shards,
+            SHARD_CONCURRENCY,
+            shard -> shard.runQuery(planner::planShard))
+        .forEach(logs::addAll);
+    // Retention may have advanced meanwhile.
+    checkTime(TimeRange.readRange(shards), timeMillis);
+    Set<String> digests =
+        logs.stream().map(log -> LogSelection.computeDigest(log.log.name())).collect(toSet());
+    logs.removeIf(planned -> planner.isForeignSnapshotLog(planned.log.name(), digests));
+    Map<String, SourceConsumer> consumersByName = new TreeMap<>();
+    planner.consumers.forEach(
+        last -> consumersByName.put(last.name(), describeConsumer(last, logs)));
+    return new RestorePoint(
+        shards,
+        Instant.ofEpochMilli(timeMillis),
+        logs.stream().map(PlannedLog::log).toList(),
+        List.copyOf(consumersByName.values()));
+  }
+
+  private static void checkTime(TimeRange range, long timeMillis) {
+    if (range.watermarkMillis() == 0) {
+      throw new BackupException(
+          "The backup has no watermark, because its first copy has not ended. Nothing was changed.");
+    }
+    if (timeMillis > range.watermarkMillis()) {
+      throw new BackupException(
+          "The backup is not complete through that time: time=%s watermark=%s. Nothing was changed."
+              .formatted(
+                  Instant.ofEpochMilli(timeMillis), Instant.ofEpochMilli(range.watermarkMillis())));
+    }
+    if (timeMillis < range.earliestMillis()) {
+      throw new BackupException(
+          "The timeline starts after that time: time=%s earliestTime=%s. Nothing was changed."
+              .formatted(
+                  Instant.ofEpochMilli(timeMillis), Instant.ofEpochMilli(range.earliestMillis())));
+    }
+  }
+
+  /**
+   * A consumer that existed at the time is in a shard's list before it or in the one after it. The
+   * result is in the order of their appearance, and may have several registrations of one name.
+   */
+  private static Collection<StoredConsumer> listConsumers(
+      List<ShardReader> shards, long timeMillis, String logPrefix) throws IOException {
+    Map<Long, StoredConsumer> consumers = new LinkedHashMap<>();
+    ShardReader.queryAll(shards, view -> view.findUploadsAround(timeMillis)).stream()
+        .flatMap(List::stream)
+        .sorted(Comparator.comparingLong(UploadSummary::watermarkMillis))
+        .flatMap(upload -> upload.consumers().stream())
+        .filter(consumer -> LogSelection.isOverlapping(consumer.logPrefix(), logPrefix))
+        .forEach(consumer -> consumers.put(consumer.id(), consumer));
+    return consumers.values();
+  }
+
+  private List<PlannedLog> planShard(ShardView view) throws IOException {
+    Map<String, LogTail> tails = new TreeMap<>(view.readLastTails());
+    tails.keySet().removeIf(name -> !maySelectLog(name));
+    return ConcurrentRequests.mapAll(
+            view.getShard().store(),
+            tails.entrySet(),
+            LOG_CONCURRENCY,
+            log -> planLog(view, log.getKey(), log.getValue()))
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<PlannedLog> planLog(ShardView view, String name, LogTail tail)
+      throws IOException {
+    long storedSequence = view.getFirstSequence(name, tail);
+    long endSequence =
+        Math.clamp(view.findSequenceAfter(name, timeMillis), storedSequence, tail.getEndSequence());
+    LogVersion version = view.findVersion(name, timeMillis);
+    if (version == null && endSequence == storedSequence) {
+      return Optional.empty();
+    }
+    long truncationPoint = Math.clamp(getTruncationPoint(version), storedSequence, endSequence);
+    // The records of a log that was created again can be dated before that version.
+    boolean isDeleted = version != null && version.isDeleted() && truncationPoint == endSequence;
+    Map<String, Long> cursors = new HashMap<>();
+    for (StoredConsumer consumer : consumers) {
+      if (consumer.holdsLog(name) && !isDeleted) {
+        Long cursor = version == null ? null : version.cursors().get(consumer.id());
+        // R26: a consumer may skip only what was truncated before its registration.
+        cursor =
+            cursor != null
+                ? cursor
+                : getTruncationPoint(view.findVersion(name, consumer.absenceMillis()));
+        cursors.merge(consumer.name(), Math.clamp(cursor, storedSequence, endSequence), Math::min);
+      }
+    }
+    return Optional.of(
+        new PlannedLog(
+            new SourceLog(
+                name,
+                cursors.values().stream().reduce(truncationPoint, Math::min),
+                truncationPoint,
+                endSequence,
+                isDeleted,
+                // Tokens that were granted after the time stay fenced too.
+                tail.version().epoch(),
+                tail.version().tokenOffset(),
+                Math.min(timeMillis, tail.lastRecord().timestampMillis())),
+            cursors));
+  }
+
+  private static long getTruncationPoint(@Nullable LogVersion version) {
+    return version == null ? 0 : version.truncationPoint();
+  }
+
+  private boolean maySelectLog(String name) {
+    return name.startsWith(logPrefix)
+        || (LogSelection.isSnapshotLog(name) && LogSelection.mayServePrefix(name, logPrefix));
+  }
+
+  private boolean isForeignSnapshotLog(String name, Set<String> digests) {
+    return !name.startsWith(logPrefix)
+        && !LogSelection.getSubject(name).startsWith(logPrefix)
+        && !digests.contains(LogSelection.getSubject(name));
+  }
+
+  private static SourceConsumer describeConsumer(StoredConsumer consumer, List<PlannedLog> logs) {
+    Map<String, Long> cursors = new HashMap<>();
+    for (PlannedLog planned : logs) {
+      Long cursor = planned.cursorsByConsumerName.get(consumer.name());
+      if (cursor != null) {
+        cursors.put(planned.log.name(), cursor);
+      }
+    }
+    return new SourceConsumer(
+        consumer.name(), consumer.logPrefix(), consumer.principal(), consumer.isExpired(), cursors);
+  }
+}

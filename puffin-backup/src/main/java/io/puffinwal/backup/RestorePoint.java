@@ -1,0 +1,65 @@
+package io.puffinwal.backup;
+
+import io.puffinwal.backup.read.LogScanner;
+import io.puffinwal.backup.read.ShardReader;
+import io.puffinwal.client.EventConsumer;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.restore.RestoreSource;
+import io.puffinwal.restore.SourceConsumer;
+import io.puffinwal.restore.SourceLog;
+import io.puffinwal.restore.SourceRecord;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The logs and consumers of a backup at one time. Thread-safe. */
+public final class RestorePoint implements RestoreSource {
+  private final List<ShardReader> shards;
+  private final Instant time;
+  private final List<SourceLog> logs;
+  private final List<SourceConsumer> consumers;
+  private final LongAdder readRecordCount = new LongAdder();
+
+  RestorePoint(
+      List<ShardReader> shards,
+      Instant time,
+      List<SourceLog> logs,
+      List<SourceConsumer> consumers) {
+    this.shards = shards;
+    this.time = time;
+    this.logs = logs;
+    this.consumers = consumers;
+  }
+
+  /** Returns the time through which every log is complete. */
+  public Instant getTime() {
+    return time;
+  }
+
+  /** Returns the number of records that a restore has compared or appended so far. */
+  public long getReadRecordCount() {
+    return readRecordCount.sum();
+  }
+
+  /** The logs of a shard are adjacent, so a restore reads each manifest once in each pass. */
+  @Override
+  public List<SourceLog> listLogs() {
+    return logs;
+  }
+
+  @Override
+  public List<SourceConsumer> listConsumers() {
+    return consumers;
+  }
+
+  @Override
+  public RecordReader openRecords(SourceLog log, long startSequence) {
+    ShardReader shard = shards.get(EventConsumer.computeSlot(log.name()));
+    var scanner = new LogScanner(shard, log.name(), startSequence, log.endSequence());
+    return () -> {
+      LogRecord record = scanner.readRecord();
+      readRecordCount.increment();
+      return new SourceRecord(record.payload(), record.timestampMillis(), record.endsBatch());
+    };
+  }
+}

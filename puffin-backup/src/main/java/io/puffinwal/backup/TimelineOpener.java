@@ -1,0 +1,149 @@
+package io.puffinwal.backup;
+
+import io.puffinwal.backup.format.Timeline;
+import io.puffinwal.backup.store.ObjectStore;
+import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.ConsumerNotFoundException;
+import io.puffinwal.client.PuffinClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
+
+/** Finds or creates the timeline that an instance continues, and refuses a wrong store. */
+final class TimelineOpener {
+  /** About four minutes, and two and a quarter hours. */
+  private static final int SHORT_RUN_LENGTH = 256;
+
+  private static final int LONG_RUN_LENGTH = 32 * SHORT_RUN_LENGTH;
+  private static final Pattern CONSUMER_NAME = Pattern.compile("backup-[0-9a-f]{12}(-snapshots)?");
+
+  private TimelineOpener() {}
+
+  static String getLogConsumerName(Timeline timeline) {
+    return "backup-" + timeline.id().toString().substring(24);
+  }
+
+  static String getSnapshotConsumerName(Timeline timeline) {
+    return getLogConsumerName(timeline) + "-snapshots";
+  }
+
+  /** Returns true for a consumer of any backup, which a restored cluster must not have. */
+  static boolean isBackupConsumer(String consumerName) {
+    return CONSUMER_NAME.matcher(consumerName).matches();
+  }
+
+  static Timeline openTimeline(
+      PuffinClient client, UUID clusterId, ObjectStore store, BackupSettings settings)
+      throws IOException {
+    store.createRoot();
+    List<Integer> numbers = Timeline.listNumbers(store);
+    int lastNumber = numbers.isEmpty() ? 0 : numbers.getLast();
+    int number = settings.timeline() == null ? Math.max(1, lastNumber) : settings.timeline();
+    if (number < Math.max(1, lastNumber) || number > lastNumber + 1) {
+      throw new BackupException(
+          "An instance can only continue the last timeline or start the next: store=%s timeline=%d timelines=%s"
+              .formatted(store.getUrl(), number, numbers));
+    }
+    checkStore(store);
+    Timeline timeline =
+        number == lastNumber
+            ? Timeline.readTimeline(store, number)
+            : new Timeline(
+                    number,
+                    UUID.randomUUID(),
+                    clusterId,
+                    settings.logPrefix(),
+                    settings.snapshotPrefix(),
+                    SHORT_RUN_LENGTH,
+                    LONG_RUN_LENGTH)
+                .createTimeline(store);
+    checkSource(store, timeline, clusterId, settings);
+    checkRegistrations(client, store, timeline);
+    return timeline;
+  }
+
+  /** Nothing continues the earlier timelines, so their consumers would hold records for good. */
+  static void dropEarlierConsumers(PuffinClient client, ObjectStore store, Timeline current)
+      throws IOException {
+    List<String> registeredNames = listConsumerNames(client);
+    for (int number : Timeline.listNumbers(store)) {
+      if (number < current.number()) {
+        for (String name : listConsumerNames(Timeline.readTimeline(store, number))) {
+          if (registeredNames.contains(name)) {
+            dropConsumer(client, name);
+          }
+        }
+      }
+    }
+  }
+
+  static String formatRemedy(Timeline timeline) {
+    return "To start a new timeline in this store, pass --timeline %d."
+        .formatted(timeline.number() + 1);
+  }
+
+  /** Uses each right once, so that a missing one is an error at the start. */
+  private static void checkStore(ObjectStore store) throws IOException {
+    String key = "probes/" + UUID.randomUUID();
+    store.createObject(key, new byte[1]);
+    boolean isOverwritten = store.createObject(key, new byte[1]);
+    store.readRange(key, 0, 1);
+    store.deleteObject(key);
+    if (isOverwritten) {
+      throw new BackupException(
+          "The store ignores If-None-Match, so two instances could overwrite each other's objects: store="
+              + store.getUrl());
+    }
+  }
+
+  private static void checkSource(
+      ObjectStore store, Timeline timeline, UUID clusterId, BackupSettings settings) {
+    if (!timeline.clusterId().equals(clusterId)) {
+      throw new BackupException(
+          "The store holds the backup of another cluster: store=%s storedClusterId=%s clusterId=%s. Use another store, unless this cluster replaces that one. %s"
+              .formatted(store.getUrl(), timeline.clusterId(), clusterId, formatRemedy(timeline)));
+    }
+    if (!timeline.logPrefix().equals(settings.logPrefix())
+        || !timeline.snapshotPrefix().equals(settings.snapshotPrefix())) {
+      throw new BackupException(
+          "The store holds the backup of other logs: store=%s storedPrefix=%s storedSnapshotPrefix=%s. Use those, or another store. %s"
+              .formatted(
+                  store.getUrl(),
+                  timeline.logPrefix(),
+                  timeline.snapshotPrefix(),
+                  formatRemedy(timeline)));
+    }
+  }
+
+  /** An instance registers both consumers before its first upload. */
+  private static void checkRegistrations(PuffinClient client, ObjectStore store, Timeline timeline)
+      throws IOException {
+    if (new Backup(store, timeline).hasUploads()
+        && !listConsumerNames(client).containsAll(listConsumerNames(timeline))) {
+      throw new BackupException(
+          "The cluster has not kept its records for this backup, because it was restored or a consumer was dropped: consumers=%s. %s"
+              .formatted(listConsumerNames(timeline), formatRemedy(timeline)));
+    }
+  }
+
+  private static List<String> listConsumerNames(Timeline timeline) {
+    return List.of(getLogConsumerName(timeline), getSnapshotConsumerName(timeline));
+  }
+
+  private static List<String> listConsumerNames(PuffinClient client) {
+    return client.listConsumers().join().stream().map(ConsumerInfo::name).toList();
+  }
+
+  private static void dropConsumer(PuffinClient client, String name) {
+    try {
+      client.dropConsumer(name).join();
+    } catch (CompletionException e) {
+      // Another instance may have dropped it.
+      if (!(e.getCause() instanceof ConsumerNotFoundException)) {
+        throw e;
+      }
+    }
+  }
+}

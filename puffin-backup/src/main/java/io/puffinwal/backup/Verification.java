@@ -1,0 +1,16 @@
+package io.puffinwal.backup;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of {@link Backup#verifyObjects}.
+ *
+ * @param problems at most one for each shard, receipt and earlier head; empty if all is intact
+ * @param head null if there is a problem, or no watermark yet
+ * @param expiryTime retention has rewritten history before this time, which a head hash therefore
+ *     does not prove; null if nothing has expired
+ */
+public record Verification(
+    int timeline, List<String> problems, @Nullable HeadHash head, @Nullable Instant expiryTime) {}

@@ -1,0 +1,139 @@
+package io.puffinwal.backup.compact;
+
+import io.puffinwal.backup.format.Block;
+import io.puffinwal.backup.format.LogIndex;
+import io.puffinwal.backup.format.LogTail;
+import io.puffinwal.backup.format.LogVersion;
+import io.puffinwal.backup.format.Manifest;
+import io.puffinwal.backup.format.RunId;
+import io.puffinwal.backup.format.RunWriter;
+import io.puffinwal.backup.format.StoredConsumer;
+import io.puffinwal.backup.format.StoredRecord;
+import io.puffinwal.backup.format.UploadSummary;
+import io.puffinwal.backup.read.ConcurrentRequests;
+import io.puffinwal.backup.read.RunScanner;
+import io.puffinwal.backup.read.ShardView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Writes one run from consecutive ones, with the records of each log together. Not thread-safe. */
+final class RunMerger {
+  private static final int MANIFEST_READ_CONCURRENCY = 16;
+  private static final int MIN_WINDOW_BYTES = 64 << 10;
+  private static final int MAX_WINDOW_BYTES = 4 << 20;
+
+  private final ShardView view;
+  private final int startIndex;
+  private final int targetPartBytes;
+  private final List<Manifest> manifests;
+
+  /** Reads the manifests of the runs from {@code startIndex} to {@code endIndex}, exclusive. */
+  RunMerger(ShardView view, int startIndex, int endIndex, int targetPartBytes) throws IOException {
+    this.view = view;
+    this.startIndex = startIndex;
+    this.targetPartBytes = targetPartBytes;
+    manifests =
+        ConcurrentRequests.mapAll(
+            view.getShard().store(),
+            IntStream.range(startIndex, endIndex).boxed().toList(),
+            MANIFEST_READ_CONCURRENCY,
+            view::getManifest);
+  }
+
+  long computeInputBytes() {
+    return manifests.stream()
+        .flatMapToInt(manifest -> IntStream.of(manifest.computePartSizes()))
+        .asLongStream()
+        .sum();
+  }
+
+  /** Publishes a run with everything that the inputs have. */
+  void mergeRuns() throws IOException {
+    writeRun(
+        manifests.getFirst().id().firstNumber(),
+        manifests.stream().flatMap(manifest -> manifest.uploads().stream()).toList());
+  }
+
+  /**
+   * Publishes a base with what a restore to the inputs' last watermark, or to a later time, needs.
+   * The inputs must be the shard's first runs.
+   */
+  void expireRuns() throws IOException {
+    writeRun(RunId.BASE, List.of(manifests.getLast().getLastUpload()));
+  }
+
+  private void writeRun(long firstNumber, List<UploadSummary> uploads) throws IOException {
+    RunId id = new RunId(firstNumber, manifests.getLast().id().lastNumber());
+    Map<String, LogTail> tails = new TreeMap<>(view.readTails(startIndex));
+    manifests.forEach(run -> run.logs().forEach(log -> tails.put(log.name(), log.tail())));
+    // All windows together take a sixteenth of the heap.
+    int windowBytes =
+        Math.clamp(
+            Runtime.getRuntime().maxMemory() / 32 / manifests.size(),
+            MIN_WINDOW_BYTES,
+            MAX_WINDOW_BYTES);
+    List<RunScanner> inputs =
+        manifests.stream().map(manifest -> new RunScanner(manifest, windowBytes)).toList();
+    try (var writer = new RunWriter(view.getShard(), id, targetPartBytes)) {
+      for (Map.Entry<String, LogTail> log : tails.entrySet()) {
+        List<LogVersion> versions = listVersions(log.getKey());
+        long startSequence = 0;
+        if (id.isBase()) {
+          versions = removeExpiredVersions(versions, uploads.getLast().watermarkMillis());
+          startSequence =
+              findNeededSequence(log.getKey(), versions.getFirst(), uploads.getLast().consumers());
+        }
+        for (RunScanner input : inputs) {
+          copyRecords(input, log.getKey(), startSequence, writer);
+        }
+        writer.finishLog(log.getKey(), log.getValue(), versions);
+      }
+      // If the run exists, another instance has written it from the same inputs.
+      writer.publishRun(manifests.getFirst().previousHash(), uploads);
+    }
+  }
+
+  private List<LogVersion> listVersions(String logName) {
+    List<LogVersion> versions = new ArrayList<>();
+    for (Manifest manifest : manifests) {
+      LogIndex log = manifest.findLog(logName);
+      if (log != null) {
+        versions.addAll(log.versions());
+      }
+    }
+    return versions;
+  }
+
+  private static List<LogVersion> removeExpiredVersions(
+      List<LogVersion> versions, long timeMillis) {
+    long pastCount = versions.stream().filter(old -> old.timeMillis() <= timeMillis).count();
+    return versions.subList((int) Math.max(0, pastCount - 1), versions.size());
+  }
+
+  /** Returns the first record that {@code version} has not truncated, or that a consumer holds. */
+  private static long findNeededSequence(
+      String logName, LogVersion version, List<StoredConsumer> consumers) {
+    return consumers.stream()
+        .filter(consumer -> consumer.holdsLog(logName) && !version.isDeleted())
+        .mapToLong(consumer -> version.cursors().getOrDefault(consumer.id(), 0L))
+        .reduce(version.truncationPoint(), Math::min);
+  }
+
+  private static void copyRecords(
+      RunScanner input, String logName, long startSequence, RunWriter writer) throws IOException {
+    LogIndex log = input.getManifest().findLog(logName);
+    for (Block block : log == null ? List.<Block>of() : log.blocks()) {
+      if (block.endSequence() > startSequence) {
+        for (StoredRecord stored : input.readBlock(block)) {
+          if (stored.record().sequence() >= startSequence) {
+            writer.addRecord(stored);
+          }
+        }
+      }
+    }
+  }
+}

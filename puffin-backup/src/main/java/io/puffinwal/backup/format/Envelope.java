@@ -1,0 +1,91 @@
+package io.puffinwal.backup.format;
+
+import com.github.luben.zstd.Zstd;
+import io.puffinwal.backup.store.DamagedObjectException;
+import io.puffinwal.backup.store.ObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/**
+ * The start of every object except a part. Its layout is the same in all format versions.
+ *
+ * <pre>
+ * "PUFB" | format version (4) | n (4) | zstd(content) (n) | SHA-256 of all that (32) | data
+ * </pre>
+ */
+final class Envelope {
+  private static final int MAGIC = 0x50554642;
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 3 * Integer.BYTES;
+  private static final int MAX_CONTENT_BYTES = 1 << 30;
+
+  /** Most envelopes need no second request. */
+  private static final int FIRST_READ_BYTES = 64 << 10;
+
+  private Envelope() {}
+
+  static byte[] encodeObject(Encoder content, Encoder data) {
+    byte[] compressed = Zstd.compress(content.toByteArray(), 1);
+    ByteBuffer object =
+        ByteBuffer.allocate(
+                HEADER_BYTES + compressed.length + Sha256.SIZE_BYTES + data.getSizeBytes())
+            .putInt(MAGIC)
+            .putInt(FORMAT_VERSION)
+            .putInt(compressed.length)
+            .put(compressed);
+    object.put(computeChecksum(object.array(), object.position()));
+    return object.put(data.getArray(), 0, data.getSizeBytes()).array();
+  }
+
+  /** Reads an object that has no data. */
+  static <T> T readSmallObject(ObjectStore store, String key, Function<Decoder, T> decode)
+      throws IOException {
+    return readContent(store, key, /* hasData= */ false, (input, _) -> decode.apply(input));
+  }
+
+  /** {@code decode} receives the content, and the offset of the object's data. */
+  static <T> T readContent(
+      ObjectStore store, String key, boolean hasData, BiFunction<Decoder, Integer, T> decode)
+      throws IOException {
+    byte[] bytes = store.readRange(key, 0, FIRST_READ_BYTES);
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    if (bytes.length < HEADER_BYTES || header.getInt() != MAGIC) {
+      throw new DamagedObjectException(key, "does not start like an object of a backup");
+    }
+    int formatVersion = header.getInt();
+    int checksumOffset = HEADER_BYTES + Math.clamp(header.getInt(), 0, MAX_CONTENT_BYTES);
+    int dataOffset = checksumOffset + Sha256.SIZE_BYTES;
+    if (dataOffset >= FIRST_READ_BYTES) {
+      bytes = store.readRange(key, 0, dataOffset + 1);
+    }
+    if (bytes.length < dataOffset
+        || (bytes.length > dataOffset && !hasData)
+        || !Arrays.equals(
+            computeChecksum(bytes, checksumOffset),
+            Arrays.copyOfRange(bytes, checksumOffset, dataOffset))) {
+      throw new DamagedObjectException(key, "does not match its checksum");
+    }
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IOException(
+          "A later release has written this backup: key=%s formatVersion=%d supportedVersion=%d"
+              .formatted(key, formatVersion, FORMAT_VERSION));
+    }
+    try {
+      byte[] frame = Arrays.copyOfRange(bytes, HEADER_BYTES, checksumOffset);
+      int contentBytes = Math.clamp(Zstd.getFrameContentSize(frame), 0, MAX_CONTENT_BYTES);
+      return decode.apply(new Decoder(Zstd.decompress(frame, contentBytes)), dataOffset);
+    } catch (RuntimeException e) {
+      throw new DamagedObjectException(key, "cannot be decoded (" + e + ")");
+    }
+  }
+
+  private static byte[] computeChecksum(byte[] bytes, int length) {
+    MessageDigest digest = Sha256.createDigest();
+    digest.update(bytes, 0, length);
+    return digest.digest();
+  }
+}

@@ -1,0 +1,82 @@
+package io.puffinwal.backup.format;
+
+import io.puffinwal.backup.store.DamagedObjectException;
+import io.puffinwal.backup.store.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The backup of one history of one cluster, in which a sequence has one record.
+ *
+ * @param number counts the timelines of a store from 1
+ * @param id random; every object of the timeline states it
+ * @param snapshotPrefix the logs among which the backup looks for snapshots of its logs
+ * @param shortRunLength the number of uploads that the first level of compaction merges
+ * @param longRunLength the same for the second level; a greater multiple of {@code shortRunLength}
+ */
+public record Timeline(
+    int number,
+    UUID id,
+    UUID clusterId,
+    String logPrefix,
+    String snapshotPrefix,
+    int shortRunLength,
+    int longRunLength) {
+  private static final String DIRECTORY = "timelines/";
+
+  /** Returns the numbers of the store's timelines in ascending order. */
+  public static List<Integer> listNumbers(ObjectStore store) throws IOException {
+    return store.listObjects(DIRECTORY, "").stream()
+        .map(object -> object.key().substring(DIRECTORY.length()))
+        .filter(name -> name.matches("[0-9]{6}"))
+        .map(Integer::valueOf)
+        .toList();
+  }
+
+  public static Timeline readTimeline(ObjectStore store, int number) throws IOException {
+    Timeline timeline =
+        Envelope.readSmallObject(
+            store,
+            formatKey(number),
+            input ->
+                new Timeline(
+                    input.readInt(),
+                    input.readUuid(),
+                    input.readUuid(),
+                    input.readString(),
+                    input.readString(),
+                    input.readInt(),
+                    input.readInt()));
+    if (timeline.number != number) {
+      throw new DamagedObjectException(formatKey(number), "belongs to another key");
+    }
+    return timeline;
+  }
+
+  /** Stores this timeline, unless one has its number. Returns the stored one. */
+  public Timeline createTimeline(ObjectStore store) throws IOException {
+    store.createObject(formatKey(number), Envelope.encodeObject(encodeContent(), new Encoder()));
+    return readTimeline(store, number);
+  }
+
+  /** Returns the prefix of the keys of all other objects of this timeline. */
+  public String getDirectory() {
+    return "timeline-" + RunId.padNumber(number, 6) + "/";
+  }
+
+  Encoder encodeContent() {
+    return new Encoder()
+        .writeInt(number)
+        .writeUuid(id)
+        .writeUuid(clusterId)
+        .writeString(logPrefix)
+        .writeString(snapshotPrefix)
+        .writeInt(shortRunLength)
+        .writeInt(longRunLength);
+  }
+
+  private static String formatKey(int number) {
+    return DIRECTORY + RunId.padNumber(number, 6);
+  }
+}

@@ -1,0 +1,202 @@
+package io.puffinwal.backup.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.backup.format.BinarySearch;
+import io.puffinwal.backup.format.Block;
+import io.puffinwal.backup.format.LogIndex;
+import io.puffinwal.backup.format.LogTail;
+import io.puffinwal.backup.format.LogVersion;
+import io.puffinwal.backup.format.Manifest;
+import io.puffinwal.backup.format.RunId;
+import io.puffinwal.backup.format.Shard;
+import io.puffinwal.backup.format.StoredRecord;
+import io.puffinwal.backup.format.UploadSummary;
+import io.puffinwal.backup.store.DamagedObjectException;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers queries from the runs of one catalog. A query fails with {@link DamagedObjectException}
+ * if one of them has since been deleted; see {@link ShardReader}. Thread-safe.
+ */
+public final class ShardView {
+  private final Shard shard;
+  private final Catalog catalog;
+  private final ManifestCache cache;
+  private final List<RunId> runs;
+  private final int mergedRunCount;
+
+  ShardView(Shard shard, Catalog catalog, ManifestCache cache) {
+    this.shard = shard;
+    this.catalog = catalog;
+    this.cache = cache;
+    runs = catalog.runs();
+    mergedRunCount = catalog.countMergedRuns();
+  }
+
+  public Shard getShard() {
+    return shard;
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public Manifest getManifest(int runIndex) throws IOException {
+    return cache.getManifest(shard, runs.subList(runIndex, runIndex + 1));
+  }
+
+  /** Like {@link #getManifest}, for a caller that goes on to the following uploads. */
+  Manifest scanManifest(int runIndex) throws IOException {
+    return runIndex < mergedRunCount
+        ? getManifest(runIndex)
+        : cache.getManifest(shard, runs.subList(runIndex, runs.size()));
+  }
+
+  /** Returns the summary that precedes the run at {@code runIndex}, which may be the run count. */
+  public UploadSummary getSummaryBefore(int runIndex) throws IOException {
+    return runIndex == 0
+        ? UploadSummary.createInitial(shard)
+        : getManifest(runIndex - 1).getLastUpload();
+  }
+
+  public UploadSummary getLastSummary() throws IOException {
+    return getSummaryBefore(runs.size());
+  }
+
+  /** Returns the time before which retention has removed the history, or 0. */
+  public long getExpiryMillis() throws IOException {
+    return hasBase() ? getManifest(0).getLastUpload().watermarkMillis() : 0;
+  }
+
+  /** Returns the earliest time that the shard can restore, once it has a watermark. */
+  public long getEarliestMillis() throws IOException {
+    return Math.max(getExpiryMillis(), getLastSummary().earliestMillis());
+  }
+
+  /** Returns the first upload whose watermark reaches {@code timeMillis}, and its predecessor. */
+  public List<UploadSummary> findUploadsAround(long timeMillis) throws IOException {
+    int runIndex =
+        BinarySearch.findFirstIndex(
+            runs.size(), at -> getManifest(at).getLastUpload().watermarkMillis() >= timeMillis);
+    if (runIndex == runs.size()) {
+      throw new DamagedObjectException(shard.getUploadDirectory(), "with a watermark is missing");
+    }
+    List<UploadSummary> uploads = getManifest(runIndex).uploads();
+    int index =
+        BinarySearch.findFirstIndex(
+            uploads.size(), at -> uploads.get(at).watermarkMillis() >= timeMillis);
+    return List.of(
+        index == 0 ? getSummaryBefore(runIndex) : uploads.get(index - 1), uploads.get(index));
+  }
+
+  /** Returns true if upload {@code number} has {@code hash}, and that has not expired. */
+  public boolean hasUpload(long number, String hash) throws IOException {
+    int runIndex =
+        BinarySearch.findFirstIndex(runs.size(), at -> runs.get(at).lastNumber() >= number);
+    return runIndex < runs.size()
+        && getManifest(runIndex).uploads().stream().anyMatch(upload -> upload.hash().equals(hash));
+  }
+
+  /** Returns a new map with the tail of each log after the first {@code runCount} runs. */
+  public Map<String, LogTail> readTails(int runCount) throws IOException {
+    Map<String, LogTail> tails = new HashMap<>();
+    int startIndex = Math.max(0, Math.min(runCount, mergedRunCount) - 1);
+    for (int runIndex = startIndex; runIndex < runCount; runIndex++) {
+      Manifest manifest = scanManifest(runIndex);
+      if (runIndex > startIndex) {
+        RunVerifier.verifyLink(getSummaryBefore(runIndex), manifest);
+      }
+      manifest.logs().forEach(log -> tails.put(log.name(), log.tail()));
+    }
+    return tails;
+  }
+
+  public Map<String, LogTail> readLastTails() throws IOException {
+    return readTails(runs.size());
+  }
+
+  /** Returns the first sequence that the shard has of the log with the last {@code tail}. */
+  public long getFirstSequence(String logName, LogTail tail) throws IOException {
+    LogIndex base = hasBase() ? getManifest(0).findLog(logName) : null;
+    return Math.max(tail.version().firstSequence(), base == null ? 0 : base.getStartSequence());
+  }
+
+  /** Returns the log's version at {@code timeMillis}, or null if it has none that early. */
+  public @Nullable LogVersion findVersion(String logName, long timeMillis) throws IOException {
+    int runIndex = findFirstRun(logName, tail -> tail.version().timeMillis() > timeMillis);
+    if (runIndex < runs.size()) {
+      for (LogVersion version : getLog(runIndex, logName).versions().reversed()) {
+        if (version.timeMillis() <= timeMillis) {
+          return version;
+        }
+      }
+    }
+    LogTail tail = findTailBefore(runIndex, logName);
+    return tail == null ? null : tail.version();
+  }
+
+  /**
+   * Returns the sequence of the log's first stored record after {@code timeMillis}, or {@code
+   * Long.MAX_VALUE}.
+   */
+  public long findSequenceAfter(String logName, long timeMillis) throws IOException {
+    int runIndex = findFirstRun(logName, tail -> tail.lastRecord().timestampMillis() > timeMillis);
+    if (runIndex == runs.size()) {
+      return Long.MAX_VALUE;
+    }
+    LogIndex log = getLog(runIndex, logName);
+    for (Block block : log.blocks()) {
+      if (block.firstTimestampMillis() > timeMillis) {
+        return block.startSequence();
+      }
+      if (block.lastTimestampMillis() > timeMillis) {
+        List<StoredRecord> records = getManifest(runIndex).readBlock(block);
+        return block.startSequence()
+            + BinarySearch.findFirstIndex(
+                records.size(), at -> records.get(at).record().timestampMillis() > timeMillis);
+      }
+    }
+    return log.getStartSequence();
+  }
+
+  /**
+   * Returns the index of the first run after which the log's tail meets {@code condition}, or the
+   * number of runs. The tails of all later runs must meet it too.
+   */
+  int findFirstRun(String logName, Predicate<LogTail> condition) throws IOException {
+    BinarySearch.Condition<IOException> isReached =
+        runIndex -> {
+          LogIndex log = scanManifest(runIndex).findLog(logName);
+          return log != null && condition.test(log.tail());
+        };
+    int runIndex = BinarySearch.findFirstIndex(mergedRunCount, isReached);
+    while (runIndex >= mergedRunCount && runIndex < runs.size() && !isReached.isMet(runIndex)) {
+      runIndex++;
+    }
+    return runIndex;
+  }
+
+  private @Nullable LogTail findTailBefore(int runIndex, String logName) throws IOException {
+    for (int index = runIndex - 1; index >= 0; index--) {
+      LogIndex log = getManifest(index).findLog(logName);
+      if (log != null || index < mergedRunCount) {
+        return log == null ? null : log.tail();
+      }
+    }
+    return null;
+  }
+
+  private LogIndex getLog(int runIndex, String logName) throws IOException {
+    return requireNonNull(getManifest(runIndex).findLog(logName));
+  }
+
+  private boolean hasBase() {
+    return !runs.isEmpty() && runs.getFirst().isBase();
+  }
+}

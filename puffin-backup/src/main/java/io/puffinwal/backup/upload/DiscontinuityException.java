@@ -1,0 +1,10 @@
+package io.puffinwal.backup.upload;
+
+/** The cluster's records do not continue the stored ones, so the timeline cannot go on. */
+public final class DiscontinuityException extends Exception {
+  private static final long serialVersionUID = 1;
+
+  DiscontinuityException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,219 @@
+package io.puffinwal.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.EventConsumer;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.restore.SourceLog;
+import io.puffinwal.testkit.TestCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Instances on a real cluster. */
+@Tag("slow")
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BackupInstanceTest {
+  private static final class UnreliableStore extends MemoryStore {
+    volatile boolean isDown;
+    volatile boolean ignoresConditions;
+
+    @Override
+    public boolean createObject(String key, byte[] content) throws IOException {
+      if (isDown) {
+        throw new IOException("Injected failure");
+      }
+      return super.createObject(key, content) || ignoresConditions;
+    }
+  }
+
+  private final TestCluster cluster = TestCluster.start();
+  private final PuffinClient client =
+      cluster.createClientBuilder().setOperationTimeout(Duration.ofMinutes(1)).build();
+  private final UnreliableStore store = new UnreliableStore();
+  private final List<BackupInstance> instances = new ArrayList<>();
+
+  @AfterEach
+  void closeCluster() {
+    instances.forEach(BackupInstance::close);
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void clusterHoldsTruncatedRecordsWhileTheStoreOrEveryInstanceIsDown() throws Exception {
+    startInstance("ledger/", null).close();
+    appendAndTruncate("ledger/0", 3);
+    BackupInstance instance = startInstance("ledger/", null);
+    waitForWatermark();
+    store.isDown = true;
+    appendAndTruncate("ledger/0", 3);
+    appendAndTruncate("ledger/new", 2);
+    waitUntil(() -> instance.getMetrics().uploadFailureCount() > EventConsumer.SLOT_COUNT);
+    assertThat(client.listLogCursors("ledger/new").join().getFirst().getHeldRecordCount())
+        .isEqualTo(2);
+
+    store.isDown = false;
+    waitForWatermark();
+
+    assertThat(readSequences("ledger/0")).containsExactly(0L, 1L, 2L, 3L, 4L, 5L);
+    assertThat(readSequences("ledger/new")).containsExactly(0L, 1L);
+    waitUntil(() -> client.listLogCursors("ledger/0").join().getFirst().sequence() == 6);
+  }
+
+  @Test
+  void instancesDivideTheShardsAndHandThemOver() throws Exception {
+    BackupInstance first = startInstance("", null);
+    BackupInstance second = startInstance("", null);
+    int logCount = 0;
+    while (first.getMetrics().shardCount() != 32 || second.getMetrics().shardCount() != 32) {
+      appendAndTruncate("log-" + logCount++ % 100, 1);
+      Thread.sleep(20);
+    }
+
+    first.close();
+    waitForWatermark();
+
+    assertThat(second.getMetrics().shardCount()).isEqualTo(EventConsumer.SLOT_COUNT);
+    assertThat(Backup.open(store).readStatus().recordCount()).isEqualTo(logCount);
+    assertThat(Backup.open(store).verifyObjects(List.of(), _ -> {}).problems()).isEmpty();
+  }
+
+  @Test
+  void restorePointHasTruncationsDeletionsEpochsAndTheSnapshotsOfItsLogs() throws Exception {
+    appendAndTruncate("ledger/old", 2);
+    appendAndTruncate("ledger/gone", 1).deleteLog().join();
+    startInstance("ledger/", null);
+    String digestLog = "_snapshots/g/" + LogSelection.computeDigest("ledger/old");
+    for (String name :
+        List.of("ledger/0", "_snapshots/g/ledger/0", digestLog, "_snapshots/g/other", "other")) {
+      appendAndTruncate(name, 3);
+    }
+    client.openWriter("ledger/empty", 77).join();
+    appendAndTruncate("ledger/deleted", 1).deleteLog().join();
+    appendAndTruncate("ledger/again", 1).deleteLog().join();
+    client.openWriter("ledger/again").join().appendRecord(new byte[1]).join();
+
+    waitUntil(
+        () ->
+            describeLogs("")
+                .equals(
+                    List.of(
+                        digestLog + " [3,3) 1",
+                        "_snapshots/g/ledger/0 [3,3) 1",
+                        "ledger/0 [3,3) 1",
+                        "ledger/again [1,2) 2",
+                        "ledger/deleted deleted",
+                        "ledger/empty [0,0) 77",
+                        "ledger/gone deleted",
+                        "ledger/old [2,2) 1")));
+    assertThat(describeLogs("ledger/0"))
+        .containsExactly("_snapshots/g/ledger/0 [3,3) 1", "ledger/0 [3,3) 1");
+    assertThat(describeLogs("ledger/old"))
+        .containsExactly(digestLog + " [3,3) 1", "ledger/old [2,2) 1");
+    waitUntil(() -> client.listLogCursors("_snapshots/g/other").join().getFirst().sequence() == 3);
+    assertThatThrownBy(() -> Backup.open(store).planRestore(Instant.EPOCH, ""))
+        .hasMessageContaining("starts after");
+  }
+
+  @Test
+  void refusesAStoreThatItCannotContinue() throws Exception {
+    BackupInstance instance = startInstance("ledger/", null);
+    waitUntil(() -> instance.getMetrics().uploadCount() > 0);
+    instance.close();
+
+    assertThatThrownBy(() -> startInstance("other/", null)).hasMessageContaining("other logs");
+    assertThatThrownBy(() -> startInstance("ledger/", 3)).hasMessageContaining("start the next");
+    assertThatThrownBy(
+            () ->
+                BackupInstance.start(
+                    client, UUID.randomUUID(), store, BackupSettings.createDefault("ledger/")))
+        .hasMessageContaining("another cluster");
+    store.ignoresConditions = true;
+    assertThatThrownBy(() -> startInstance("ledger/", null)).hasMessageContaining("If-None-Match");
+    store.ignoresConditions = false;
+    client.dropConsumer(instance.getConsumerNames().getFirst()).join();
+    assertThatThrownBy(() -> startInstance("ledger/", null)).hasMessageContaining("--timeline 2");
+
+    BackupInstance next = startInstance("ledger/", 2);
+
+    assertThat(client.listConsumers().join())
+        .map(ConsumerInfo::name)
+        .isEqualTo(next.getConsumerNames());
+    assertThat(Backup.listTimelines(store)).containsExactly(1, 2);
+  }
+
+  private BackupInstance startInstance(String logPrefix, @Nullable Integer timeline)
+      throws IOException {
+    var settings =
+        new BackupSettings(
+            logPrefix,
+            BackupSettings.DEFAULT_SNAPSHOT_PREFIX,
+            timeline,
+            Duration.ofMillis(300),
+            null);
+    instances.add(BackupInstance.start(client, cluster.getClusterId(), store, settings));
+    return instances.getLast();
+  }
+
+  private LogWriter appendAndTruncate(String logName, int recordCount) {
+    LogWriter writer = client.openWriter(logName).join();
+    for (int index = 0; index < recordCount; index++) {
+      writer.appendRecord(new byte[100]).join();
+    }
+    writer.truncateLog(writer.getCommittedEndSequence()).join();
+    return writer;
+  }
+
+  private List<Long> readSequences(String logName) throws IOException {
+    List<LogRecord> records = new ArrayList<>();
+    Backup.open(store).iterateRecords(logName).forEachRemaining(records::add);
+    return records.stream().map(LogRecord::sequence).toList();
+  }
+
+  private List<String> describeLogs(String logPrefix) throws IOException {
+    if (Backup.open(store).readStatus().watermark() == null) {
+      return List.of();
+    }
+    return Backup.open(store).planRestore(null, logPrefix).listLogs().stream()
+        .map(BackupInstanceTest::describeLog)
+        .sorted()
+        .toList();
+  }
+
+  private static String describeLog(SourceLog log) {
+    return log.isDeleted()
+        ? log.name() + " deleted"
+        : "%s [%d,%d) %d"
+            .formatted(log.name(), log.truncationPoint(), log.endSequence(), log.lastEpoch());
+  }
+
+  private void waitForWatermark() throws Exception {
+    Instant now = Instant.now();
+    waitUntil(
+        () -> {
+          Instant watermark = Backup.open(store).readStatus().watermark();
+          return watermark != null && watermark.isAfter(now);
+        });
+  }
+
+  private void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      instances.forEach(instance -> instance.waitForTermination().getNow(null));
+      Thread.sleep(200);
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package io.puffinwal.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.puffinwal.backup.ModelLog.Cause;
+import io.puffinwal.backup.ModelLog.Entry;
+import io.puffinwal.backup.upload.SourceCluster;
+import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerDescription;
+import io.puffinwal.client.EventConsumer;
+import io.puffinwal.client.LogPage;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.UnavailableException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster and its application: credits that follow debits, snapshots that precede truncations,
+ * deletions, stalled writers, one consumer, and clocks that are wrong by up to their bound.
+ */
+final class ModelCluster implements SourceCluster {
+  /** The logs use only the first slots, which keeps a run short. */
+  static final int SHARD_COUNT = 3;
+
+  static final long CLOCK_ERROR_MILLIS = 1600;
+  static final String CONSUMER_NAME = "warehouse";
+  private static final String SNAPSHOT_PREFIX = "_snapshots/group/";
+  private static final int SNAPSHOTTED_LOG_COUNT = 4;
+  private static final List<String> LOG_NAMES =
+      IntStream.iterate(0, index -> index + 1)
+          .mapToObj(index -> "ledger/" + index)
+          .filter(name -> EventConsumer.computeSlot(name) < SHARD_COUNT)
+          .filter(name -> EventConsumer.computeSlot(SNAPSHOT_PREFIX + name) < SHARD_COUNT)
+          .limit(SNAPSHOTTED_LOG_COUNT + 2)
+          .toList();
+
+  final List<ModelLog> logs = new ArrayList<>();
+  long nowMillis = 1_000_000;
+  long consumerRegistrationMillis = Long.MAX_VALUE;
+  boolean isBackupRegistered;
+  boolean hasFaults = true;
+
+  private final Random random;
+  private final List<ModelLog> applicationLogs = new ArrayList<>();
+
+  ModelCluster(Random random) {
+    this.random = random;
+    for (String name : LOG_NAMES) {
+      var log = new ModelLog(name);
+      logs.add(log);
+      applicationLogs.add(log);
+      if (applicationLogs.size() <= SNAPSHOTTED_LOG_COUNT) {
+        log.snapshotLog = new ModelLog(SNAPSHOT_PREFIX + name);
+        logs.add(log.snapshotLog);
+      }
+    }
+  }
+
+  ModelLog getLog(String name) {
+    return logs.stream().filter(log -> log.name.equals(name)).findFirst().orElseThrow();
+  }
+
+  void registerBackup() {
+    isBackupRegistered = true;
+    logs.forEach(log -> log.truncationAtBackupStart = log.getTruncationPoint(nowMillis));
+  }
+
+  void advanceTime() {
+    nowMillis += 1 + random.nextInt(60);
+    for (ModelLog log : logs) {
+      while (!log.pendingEntries.isEmpty()
+          && log.pendingEntries.element().commitMillis() <= nowMillis) {
+        Entry entry = log.pendingEntries.remove();
+        log.entries.add(new Entry(entry.record(), entry.cause(), nowMillis));
+      }
+    }
+  }
+
+  void runApplication() {
+    ModelLog log = applicationLogs.get(random.nextInt(applicationLogs.size()));
+    int choice = random.nextInt(100);
+    if (!log.isOpen() || choice < 5) {
+      if (choice < 10) {
+        openLog(log);
+      }
+    } else if (choice < 30) {
+      appendBatch(log, null, 1 + random.nextInt(3));
+    } else if (choice < 55) {
+      ModelLog debited = applicationLogs.get(random.nextInt(applicationLogs.size()));
+      appendBatch(log, new Cause(debited, debited.getEndSequence()), 1);
+    } else if (choice < 80) {
+      removeRecords(log, /* startsSnapshot= */ choice < 63);
+    } else if (choice < 90) {
+      runConsumer(log);
+    } else {
+      releaseRecords(logs.get(random.nextInt(logs.size())));
+    }
+  }
+
+  @Override
+  public CompletableFuture<List<ConsumerDescription>> listConsumers() {
+    if (hasFaults && random.nextInt(20) == 0) {
+      return failedFuture(new UnavailableException("Injected failure"));
+    }
+    return completedFuture(
+        hasConsumer()
+            ? List.of(new ConsumerDescription(7, CONSUMER_NAME, "ledger/", "owner", false))
+            : List.of());
+  }
+
+  @Override
+  public CompletableFuture<List<ConsumerCursor>> listLogCursors(String logName) {
+    if (hasFaults && random.nextInt(2) == 0) {
+      return failedFuture(new UnavailableException("Injected failure"));
+    }
+    ModelLog log = getLog(logName);
+    return completedFuture(
+        List.of(new ConsumerCursor(CONSUMER_NAME, logName, getResumeSequence(log), 0, 0)));
+  }
+
+  @Override
+  public void commitPages(List<LogPage> pages) {
+    for (LogPage page : pages) {
+      ModelLog log = getLog(page.logName());
+      log.backupCursor = Math.max(log.backupCursor, page.getEndSequence());
+    }
+  }
+
+  private boolean hasConsumer() {
+    return consumerRegistrationMillis <= nowMillis;
+  }
+
+  private long getResumeSequence(ModelLog log) {
+    return Math.max(log.storedSequence, log.getApplicationCursor(nowMillis));
+  }
+
+  private void openLog(ModelLog log) {
+    if (log.pendingEntries.isEmpty()) {
+      log.epoch++;
+      log.creationMillis = Math.min(log.creationMillis, nowMillis);
+      log.clockOffsetMillis = (random.nextInt(3) - 1) * CLOCK_ERROR_MILLIS;
+    }
+  }
+
+  private void appendBatch(ModelLog log, @Nullable Cause cause, int recordCount) {
+    long minMillis =
+        cause == null || cause.endSequence() == 0
+            ? 0
+            : cause.log().getEntry(cause.endSequence() - 1).record().timestampMillis();
+    log.lastTimestampMillis =
+        Math.max(log.lastTimestampMillis, Math.max(minMillis, nowMillis + log.clockOffsetMillis));
+    long commitMillis = nowMillis + (random.nextInt(30) == 0 ? random.nextInt(8000) : 0);
+    for (int index = 0; index < recordCount; index++) {
+      byte[] payload = new byte[random.nextInt(100)];
+      random.nextBytes(payload);
+      long sequence = log.getEndSequence() + log.pendingEntries.size();
+      var record =
+          new LogRecord(sequence, log.epoch, payload, log.lastTimestampMillis, index, recordCount);
+      log.pendingEntries.add(new Entry(record, cause, commitMillis));
+    }
+  }
+
+  private void removeRecords(ModelLog log, boolean startsSnapshot) {
+    ModelLog snapshots = log.snapshotLog;
+    long endSequence = log.getEndSequence();
+    if (snapshots == null) {
+      if (log.pendingEntries.isEmpty()
+          && (!isBackupRegistered || Math.max(log.backupCursor, log.storedSequence) == endSequence)
+          && (!hasConsumer() || getResumeSequence(log) == endSequence)) {
+        log.deletedEpoch = log.epoch;
+        log.deletedSequence = endSequence;
+        log.storedSequence = endSequence;
+        log.truncationsByTime.put(nowMillis, endSequence);
+      }
+    } else if (startsSnapshot) {
+      openLog(snapshots);
+      appendBatch(snapshots, new Cause(log, endSequence), 1);
+    } else if (snapshots.getEndSequence() > 0) {
+      Entry last = snapshots.entries.getLast();
+      log.truncationsByTime.put(nowMillis, requireNonNull(last.cause()).endSequence());
+      snapshots.truncationsByTime.put(nowMillis, last.record().sequence());
+    }
+  }
+
+  private void runConsumer(ModelLog log) {
+    if (hasConsumer()) {
+      long cursor = log.findBoundary(getResumeSequence(log) + random.nextInt(15));
+      log.applicationCursorsByTime.put(nowMillis, cursor);
+    } else if (random.nextInt(20) == 0) {
+      consumerRegistrationMillis = nowMillis;
+    }
+  }
+
+  /** R26: a consumer holds only what was truncated after its registration. */
+  private void releaseRecords(ModelLog log) {
+    long sequence = log.getTruncationPoint(nowMillis);
+    if (isBackupRegistered) {
+      sequence = Math.min(sequence, Math.max(log.backupCursor, log.truncationAtBackupStart));
+    }
+    if (hasConsumer() && applicationLogs.contains(log)) {
+      long releasedSequence = log.getTruncationPoint(consumerRegistrationMillis);
+      sequence =
+          Math.min(sequence, Math.max(log.getApplicationCursor(nowMillis), releasedSequence));
+    }
+    log.storedSequence = Math.max(log.storedSequence, sequence);
+  }
+}

@@ -1,0 +1,121 @@
+package io.puffinwal.backup;
+
+import static io.puffinwal.backup.ModelCluster.CLOCK_ERROR_MILLIS;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.backup.ModelLog.Cause;
+import io.puffinwal.backup.ModelLog.Entry;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.restore.RestoreSource;
+import io.puffinwal.restore.SourceConsumer;
+import io.puffinwal.restore.SourceLog;
+import io.puffinwal.restore.SourceRecord;
+import java.io.IOException;
+import java.util.Map;
+
+/** Compares a restore point with the true history of a {@link ModelCluster}. */
+final class RestoreOracle {
+  private final ModelCluster cluster;
+  private final RestorePoint point;
+  private final long timeMillis;
+  private final Map<String, SourceLog> logsByName;
+
+  RestoreOracle(ModelCluster cluster, RestorePoint point) {
+    this.cluster = cluster;
+    this.point = point;
+    timeMillis = point.getTime().toEpochMilli();
+    logsByName = point.listLogs().stream().collect(toMap(SourceLog::name, log -> log));
+  }
+
+  void checkRestore() throws IOException {
+    for (ModelLog log : cluster.logs) {
+      checkCompleteness(log);
+      SourceLog restored = logsByName.get(log.name);
+      if (restored != null) {
+        checkRecords(log, restored);
+        checkSnapshot(log, restored);
+        checkConsumer(log, restored);
+      }
+    }
+  }
+
+  private long getRestoredEnd(ModelLog log) {
+    SourceLog restored = logsByName.get(log.name);
+    return restored == null ? 0 : restored.endSequence();
+  }
+
+  private void checkCompleteness(ModelLog log) {
+    if (log.creationMillis < timeMillis) {
+      assertThat(logsByName)
+          .as("log=%s existed at time=%d", log.name, timeMillis)
+          .containsKey(log.name);
+    }
+    long expectedEnd =
+        log.entries.stream()
+            .filter(entry -> entry.record().timestampMillis() <= timeMillis)
+            .filter(entry -> entry.commitMillis() < timeMillis + CLOCK_ERROR_MILLIS)
+            .count();
+    assertThat(getRestoredEnd(log))
+        .as("end of log=%s at time=%d", log.name, timeMillis)
+        .isGreaterThanOrEqualTo(expectedEnd);
+  }
+
+  private void checkRecords(ModelLog log, SourceLog restored) throws IOException {
+    assertThat(restored.truncationPoint())
+        .as("truncation point of log=%s at time=%d", log.name, timeMillis)
+        .isLessThanOrEqualTo(log.getTruncationPoint(timeMillis));
+    assertThat(log.findBoundary(restored.firstSequence())).isEqualTo(restored.firstSequence());
+    assertThat(log.findBoundary(restored.endSequence())).isEqualTo(restored.endSequence());
+    RestoreSource.RecordReader records = point.openRecords(restored, restored.firstSequence());
+    for (long sequence = restored.firstSequence(); sequence < restored.endSequence(); sequence++) {
+      Entry entry = log.getEntry(sequence);
+      LogRecord expected = entry.record();
+      SourceRecord actual = records.readRecord();
+      assertThat(actual.payload()).isEqualTo(expected.payload());
+      assertThat(actual.endsBatch()).isEqualTo(expected.endsBatch());
+      assertThat(actual.timestampMillis())
+          .isEqualTo(expected.timestampMillis())
+          .isLessThanOrEqualTo(timeMillis);
+      if (entry.commitMillis() < timeMillis) {
+        assertThat(restored.lastEpoch()).isGreaterThanOrEqualTo(expected.epoch());
+      }
+      Cause cause = entry.cause();
+      if (cause != null) {
+        assertThat(getRestoredEnd(cause.log()))
+            .as("cause of log=%s sequence=%d at time=%d", log.name, sequence, timeMillis)
+            .isGreaterThanOrEqualTo(cause.endSequence());
+      }
+    }
+  }
+
+  private void checkSnapshot(ModelLog log, SourceLog restored) {
+    if (log.snapshotLog != null && restored.truncationPoint() > 0) {
+      SourceLog snapshots = requireNonNull(logsByName.get(log.snapshotLog.name));
+      assertThat(snapshots.endSequence()).isGreaterThan(snapshots.truncationPoint());
+      Cause state = requireNonNull(log.snapshotLog.getEntry(snapshots.endSequence() - 1).cause());
+      assertThat(state.endSequence())
+          .as("snapshot of log=%s at time=%d", log.name, timeMillis)
+          .isBetween(restored.truncationPoint(), restored.endSequence());
+    }
+  }
+
+  private void checkConsumer(ModelLog log, SourceLog restored) {
+    if (cluster.consumerRegistrationMillis > timeMillis
+        || !log.name.startsWith("ledger/")
+        || restored.isDeleted()) {
+      return;
+    }
+    assertThat(point.listConsumers()).hasSize(1);
+    SourceConsumer consumer = point.listConsumers().getFirst();
+    // The backup lacks a record that was truncated before it started and has been released since.
+    long maxCursor =
+        Math.max(
+            Math.max(log.getApplicationCursor(timeMillis), log.truncationAtBackupStart),
+            log.getTruncationPoint(cluster.consumerRegistrationMillis));
+    assertThat(consumer.cursorsByLogName().get(log.name))
+        .as("cursor in log=%s at time=%d", log.name, timeMillis)
+        .isBetween(restored.firstSequence(), maxCursor);
+  }
+}
