@@ -54,6 +54,9 @@ final class LedgerServer {
     server.createContext("/", new LedgerServer(group)::handleExchange);
     server.setExecutor(Executors.newFixedThreadPool(HTTP_THREAD_COUNT));
     server.start();
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      new Thread(new CreditSender(group, shard, LOG_NAMES.get(shard))).start();
+    }
     return group.waitForTermination().join();
   }
 
@@ -82,13 +85,20 @@ final class LedgerServer {
   private CompletableFuture<?> submitRequest(String method, String logName, List<String> path) {
     boolean hasShard = LOG_NAMES.contains(logName);
     if (hasShard && path.size() == 7 && method.equals("POST") && path.get(1).equals("pay")) {
-      Payment payment =
-          new Payment(
-              Integer.parseInt(path.get(3)),
-              Long.parseLong(path.get(4)),
-              Integer.parseInt(path.get(5)),
-              Long.parseLong(path.get(6)));
+      Payment payment = parsePayment(path);
       return group.submitRequest(logName, (shard, log) -> shard.submitPayment(payment, log));
+    }
+    if (hasShard && path.size() == 8 && method.equals("POST") && path.get(1).equals("credit")) {
+      byte[] credit =
+          new Credit(
+                  Integer.parseInt(path.get(3)),
+                  Long.parseLong(path.get(4)),
+                  Integer.parseInt(path.get(5)),
+                  Long.parseLong(path.get(6)))
+              .encodeRecord();
+      long causeMillis = Long.parseLong(path.get(7));
+      return group.submitRequest(
+          logName, (shard, log) -> shard.appendEffect(credit, causeMillis, log));
     }
     if (hasShard && path.size() == 4 && path.get(1).equals("balance")) {
       int account = Integer.parseInt(path.get(3));
@@ -97,6 +107,20 @@ final class LedgerServer {
     throw new IllegalArgumentException(
         "Expected POST /pay/SHARD/PAYER/NUMBER/PAYEE/CENTS or GET /balance/SHARD/ACCOUNT, with SHARD below "
             + SHARD_COUNT);
+  }
+
+  /** The payee is ACCOUNT or SHARD:ACCOUNT. */
+  private static Payment parsePayment(List<String> path) {
+    String[] payee = path.get(5).split(":", 2);
+    if (payee.length == 2 && !LOG_NAMES.contains(LOG_PREFIX + payee[0])) {
+      throw new IllegalArgumentException("The payee's shard does not exist: shard=" + payee[0]);
+    }
+    return new Payment(
+        Integer.parseInt(path.get(3)),
+        Long.parseLong(path.get(4)),
+        payee.length == 2 ? Integer.parseInt(payee[0]) : Payment.SAME_SHARD,
+        Integer.parseInt(payee[payee.length - 1]),
+        Long.parseLong(path.get(6)));
   }
 
   private static void sendResponse(HttpExchange exchange, int status, Object text)

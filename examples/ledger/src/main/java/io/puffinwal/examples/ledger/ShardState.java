@@ -9,6 +9,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The accounts of one shard. The group calls it one request or record at a time. */
@@ -21,12 +24,20 @@ final class ShardState implements LogState {
     DECLINED
   }
 
+  /** A debit whose credit is not known to have committed, and a bound of its timestamp. */
+  record OutboxEntry(long debitSequence, Payment payment, long causeMillis) {}
+
   private record Receipt(Payment payment, Outcome outcome) {}
 
   private final Map<Integer, Long> balanceByAccount = new HashMap<>();
 
   /** A payer sends its next payment after the answer, so only the last one can be retried. */
   private final Map<Integer, Receipt> lastReceiptByPayer = new HashMap<>();
+
+  /** The applied payments to other shards, by the sequence of their debit. */
+  private final NavigableMap<Long, Payment> outbox = new TreeMap<>();
+
+  private final Map<Integer, Long> lastDebitSequenceBySourceShard = new HashMap<>();
 
   /** Keeps a retry from appending a payment that is still pending. It is not part of the state. */
   private final Map<Integer, CompletableFuture<?>> appendByPayer = new HashMap<>();
@@ -55,8 +66,42 @@ final class ShardState implements LogState {
     return append.thenApply(sequence -> getLastOutcome(payment.payer()));
   }
 
+  Optional<OutboxEntry> findOutboxEntry(OwnedLog log) {
+    return Optional.ofNullable(outbox.firstEntry())
+        .map(
+            first ->
+                new OutboxEntry(first.getKey(), first.getValue(), log.getLastTimestampMillis()));
+  }
+
+  /**
+   * Appends a record that another shard's record has caused, and returns a bound of its timestamp.
+   * It is not dated before its cause, so a restore to any time neither creates nor loses money.
+   */
+  CompletableFuture<Long> appendEffect(byte[] payload, long causeMillis, OwnedLog log) {
+    log.raiseTimestamp(causeMillis);
+    return log.appendRecord(payload).thenApply(sequence -> log.getLastTimestampMillis());
+  }
+
   @Override
   public void applyRecord(long sequence, byte[] payload) {
+    if (Credit.isCredit(payload)) {
+      applyCredit(Credit.decodeRecord(payload));
+    } else if (Credit.isDelivery(payload)) {
+      outbox.remove(Credit.decodeDelivery(payload));
+    } else {
+      applyPayment(sequence, payload);
+    }
+  }
+
+  private void applyCredit(Credit credit) {
+    if (credit.debitSequence()
+        > lastDebitSequenceBySourceShard.getOrDefault(credit.sourceShard(), -1L)) {
+      lastDebitSequenceBySourceShard.put(credit.sourceShard(), credit.debitSequence());
+      balanceByAccount.put(credit.payee(), getBalanceCents(credit.payee()) + credit.amountCents());
+    }
+  }
+
+  private void applyPayment(long sequence, byte[] payload) {
     Payment payment = Payment.decodeRecord(payload);
     boolean isDebit = Payment.isDebit(payload);
     if (isDebit) {
@@ -69,6 +114,9 @@ final class ShardState implements LogState {
       int account = isDebit ? payment.payer() : payment.payee();
       long changeCents = isDebit ? -payment.amountCents() : payment.amountCents();
       balanceByAccount.put(account, getBalanceCents(account) + changeCents);
+      if (payment.payeeShard() != Payment.SAME_SHARD) {
+        outbox.put(sequence, payment);
+      }
     }
   }
 
@@ -88,6 +136,16 @@ final class ShardState implements LogState {
       output.write(receipt.payment().encodeBatch().get(0));
       output.writeUTF(receipt.outcome().name());
     }
+    output.writeInt(outbox.size());
+    for (Map.Entry<Long, Payment> entry : outbox.entrySet()) {
+      output.writeLong(entry.getKey());
+      output.write(entry.getValue().encodeBatch().get(0));
+    }
+    output.writeInt(lastDebitSequenceBySourceShard.size());
+    for (Map.Entry<Integer, Long> source : lastDebitSequenceBySourceShard.entrySet()) {
+      output.writeInt(source.getKey());
+      output.writeLong(source.getValue());
+    }
   }
 
   @Override
@@ -99,6 +157,12 @@ final class ShardState implements LogState {
       Payment payment = Payment.decodeRecord(input.readNBytes(Payment.SIZE_BYTES));
       lastReceiptByPayer.put(
           payment.payer(), new Receipt(payment, Outcome.valueOf(input.readUTF())));
+    }
+    for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
+      outbox.put(input.readLong(), Payment.decodeRecord(input.readNBytes(Payment.SIZE_BYTES)));
+    }
+    for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
+      lastDebitSequenceBySourceShard.put(input.readInt(), input.readLong());
     }
   }
 }

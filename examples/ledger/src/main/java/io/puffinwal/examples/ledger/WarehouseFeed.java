@@ -126,12 +126,13 @@ final class WarehouseFeed {
   }
 
   private static String formatRow(String shard, long sequence, Payment payment) {
-    return "%s\t%d\t%d\t%d\t%d\t%d\n"
+    return "%s\t%d\t%d\t%d\t%s%d\t%d\n"
         .formatted(
             shard,
             sequence,
             payment.payer(),
             payment.number(),
+            payment.payeeShard() == Payment.SAME_SHARD ? "" : payment.payeeShard() + ":",
             payment.payee(),
             payment.amountCents());
   }

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
+import java.util.List;
 
-/** A {@link LedgerMain} in its own JVM, which can be started again. */
+/** A {@link LedgerMain} or another program in its own JVM, which can be started again. */
 final class LedgerProcess implements AutoCloseable {
   private final ProcessBuilder builder;
   private Process process;
 
   LedgerProcess(String endpoints, String zone, String command, String argument) throws IOException {
+    this(zone, LedgerMain.class, List.of(endpoints, command, argument));
+  }
+
+  LedgerProcess(String zone, Class<?> mainClass, List<String> arguments) throws IOException {
     builder =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -19,11 +24,9 @@ final class LedgerProcess implements AutoCloseable {
                 "@" + System.getProperty("puffin.home") + "/conf/jvm/command.options",
                 "-cp",
                 System.getProperty("java.class.path"),
-                LedgerMain.class.getName(),
-                endpoints,
-                command,
-                argument)
+                mainClass.getName())
             .redirectError(Redirect.INHERIT);
+    builder.command().addAll(arguments);
     builder.environment().put("PUFFIN_ZONE", zone);
     start();
   }
@@ -41,6 +44,10 @@ final class LedgerProcess implements AutoCloseable {
   void stop(String signalName) throws IOException, InterruptedException {
     sendSignal(signalName);
     process.waitFor();
+  }
+
+  int waitForExit() throws InterruptedException {
+    return process.waitFor();
   }
 
   @Override

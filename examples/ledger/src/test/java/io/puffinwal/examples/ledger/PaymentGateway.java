@@ -32,6 +32,7 @@ final class PaymentGateway implements AutoCloseable {
   final Map<String, String> answerByPath = new ConcurrentHashMap<>();
 
   private final List<String> addresses;
+  private final boolean crossesShards;
   private final HttpClient http =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
@@ -44,7 +45,12 @@ final class PaymentGateway implements AutoCloseable {
   private volatile boolean isStopping;
 
   PaymentGateway(List<String> addresses) {
+    this(addresses, /* crossesShards= */ false);
+  }
+
+  PaymentGateway(List<String> addresses, boolean crossesShards) {
     this.addresses = addresses;
+    this.crossesShards = crossesShards;
     payers =
         IntStream.range(0, LedgerServer.SHARD_COUNT * PAYERS_PER_SHARD)
             .<Future<?>>mapToObj(
@@ -111,9 +117,11 @@ final class PaymentGateway implements AutoCloseable {
     Random random = new Random(shard * PAYERS_PER_SHARD + payer);
     int number = 0;
     for (; !isStopping; number++) {
-      int payee = random.nextInt(PAYERS_PER_SHARD);
+      String payee =
+          (crossesShards ? random.nextInt(LedgerServer.SHARD_COUNT) + ":" : "")
+              + random.nextInt(PAYERS_PER_SHARD);
       String path =
-          "/pay/%d/%d/%d/%d/%d"
+          "/pay/%d/%d/%d/%s/%d"
               .formatted(shard, payer, number, payee, 1 + random.nextInt(MAX_AMOUNT_CENTS));
       long startNanos = System.nanoTime();
       String answer = sendRequest("POST", path);
