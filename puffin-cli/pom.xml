@@ -27,6 +27,10 @@
       <artifactId>puffin-restore</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-backup</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

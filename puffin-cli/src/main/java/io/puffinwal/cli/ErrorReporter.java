@@ -1,5 +1,6 @@
 package io.puffinwal.cli;
 
+import io.puffinwal.backup.BackupException;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.console.CommandException;
@@ -49,6 +50,7 @@ final class ErrorReporter {
       case OutcomeUnknownException e ->
           printError(stderr, e.getMessage(), ExitCodes.OUTCOME_UNKNOWN);
       case PuffinException e -> printError(stderr, e.getMessage(), ExitCodes.FAILURE);
+      case BackupException e -> printError(stderr, e.getMessage(), ExitCodes.FAILURE);
       case RestoreException e -> printError(stderr, e.getMessage(), ExitCodes.FAILURE);
       case ClusterOperationException e ->
           printError(

@@ -1,6 +1,7 @@
 package io.puffinwal.cli;
 
 import io.puffinwal.bench.load.command.BenchCommand;
+import io.puffinwal.cli.backup.BackupCommand;
 import io.puffinwal.cli.certificate.CertificateCommand;
 import io.puffinwal.cli.cluster.ClusterCommand;
 import io.puffinwal.cli.consumer.ConsumerCommand;
@@ -46,6 +47,7 @@ public final class PuffinCommand implements ReadOnlyCommand {
           LogCommand.class,
           ConsumerCommand.class,
           GroupCommand.class,
+          BackupCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
           ZooKeeperCommand.class,

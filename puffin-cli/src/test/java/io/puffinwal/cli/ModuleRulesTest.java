@@ -55,6 +55,8 @@ class ModuleRulesTest {
         .definedBy("io.puffinwal.testkit..")
         .layer("restore")
         .definedBy("io.puffinwal.restore..")
+        .layer("backup")
+        .definedBy("io.puffinwal.backup..")
         .layer("console")
         .definedBy("io.puffinwal.console..")
         .layer("bench")
@@ -81,6 +83,8 @@ class ModuleRulesTest {
         .mayOnlyAccessLayers("protocol", "runtime", "client", "server")
         .whereLayer("restore")
         .mayOnlyAccessLayers("protocol", "client")
+        .whereLayer("backup")
+        .mayOnlyAccessLayers("client", "ownership", "restore")
         .whereLayer("console")
         .mayOnlyAccessLayers("protocol", "runtime", "client")
         .whereLayer("bench")
@@ -138,6 +142,7 @@ class ModuleRulesTest {
         .that()
         .resideInAnyPackage(
             "io.puffinwal.cli..",
+            "io.puffinwal.backup..",
             "io.puffinwal.bench..",
             "io.puffinwal.console..",
             "io.puffinwal.micrometer..",

@@ -1,10 +1,16 @@
 package io.puffinwal.cli.log;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.console.CommandException;
+import java.io.IOException;
+import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The {@code --encoding} flag of {@code log append} and {@code log read}. */
-final class EncodingOptions {
+/** The {@code --encoding} flag of the commands that append or print records. */
+public final class EncodingOptions {
   @Option(
       names = "--encoding",
       paramLabel = "text|base64|hex",
@@ -18,7 +24,7 @@ final class EncodingOptions {
   }
 
   /** Returns true if {@code payload} contains a line feed, and the user has chosen no encoding. */
-  boolean isAmbiguous(byte[] payload) {
+  private boolean isAmbiguous(byte[] payload) {
     if (encoding == null) {
       for (byte value : payload) {
         if (value == '\n') {
@@ -27,5 +33,38 @@ final class EncodingOptions {
       }
     }
     return false;
+  }
+
+  private static String formatBatchFields(LogRecord record) {
+    return record.batchSize() == 1
+        ? ""
+        : ",\"batchIndex\":" + record.batchIndex() + ",\"batchSize\":" + record.batchSize();
+  }
+
+  /** Writes {@code record} as one line. */
+  public void printRecord(String logName, LogRecord record, boolean isJson, OutputStream stdout)
+      throws IOException {
+    if (isJson) {
+      String prefix =
+          "{\"sequence\":"
+              + record.sequence()
+              + ",\"epoch\":"
+              + record.epoch()
+              + ",\"timestampMillis\":"
+              + record.timestampMillis()
+              + formatBatchFields(record)
+              + ",\"payloadBase64\":\"";
+      stdout.write(prefix.getBytes(US_ASCII));
+      stdout.write(RecordEncoding.BASE64.encodeRecord(record.payload()));
+      stdout.write("\"}".getBytes(US_ASCII));
+    } else if (isAmbiguous(record.payload())) {
+      stdout.flush();
+      throw new CommandException(
+          "the record contains a line feed, so it would print as several: log=%s sequence=%d. Pass --encoding base64 or hex, or --encoding text to print it as it is."
+              .formatted(logName, record.sequence()));
+    } else {
+      stdout.write(getEncoding().encodeRecord(record.payload()));
+    }
+    stdout.write('\n');
   }
 }

@@ -1,7 +1,5 @@
 package io.puffinwal.cli.log;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
@@ -167,7 +165,7 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
           // A tail can start before a time in the future.
           if (record.sequence() - record.batchIndex() < endSequence
               && (startTime == null || record.timestampMillis() >= startTime.toEpochMilli())) {
-            writeRecord(record, stdout);
+            encodingOptions.printRecord(name, record, clientOptions.isJson(), stdout);
           }
         }
         stdout.flush();
@@ -175,36 +173,5 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
         hasPrintedRecord = true;
       } while (nextSequence < endSequence);
     }
-  }
-
-  private static String formatBatchFields(LogRecord record) {
-    return record.batchSize() == 1
-        ? ""
-        : ",\"batchIndex\":" + record.batchIndex() + ",\"batchSize\":" + record.batchSize();
-  }
-
-  private void writeRecord(LogRecord record, OutputStream stdout) throws IOException {
-    if (clientOptions.isJson()) {
-      String prefix =
-          "{\"sequence\":"
-              + record.sequence()
-              + ",\"epoch\":"
-              + record.epoch()
-              + ",\"timestampMillis\":"
-              + record.timestampMillis()
-              + formatBatchFields(record)
-              + ",\"payloadBase64\":\"";
-      stdout.write(prefix.getBytes(US_ASCII));
-      stdout.write(RecordEncoding.BASE64.encodeRecord(record.payload()));
-      stdout.write("\"}".getBytes(US_ASCII));
-    } else if (encodingOptions.isAmbiguous(record.payload())) {
-      stdout.flush();
-      throw new CommandException(
-          "the record contains a line feed, so it would print as several: log=%s sequence=%d. Pass --encoding base64 or hex, or --encoding text to print it as it is."
-              .formatted(name, record.sequence()));
-    } else {
-      stdout.write(encodingOptions.getEncoding().encodeRecord(record.payload()));
-    }
-    stdout.write('\n');
   }
 }

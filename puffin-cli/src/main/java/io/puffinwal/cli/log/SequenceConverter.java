@@ -4,7 +4,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Converts a sequence number, which is never negative. */
-final class SequenceConverter implements ITypeConverter<Long> {
+public final class SequenceConverter implements ITypeConverter<Long> {
   @Override
   public Long convert(String text) {
     try {

@@ -20,7 +20,7 @@ class AlertRulesTest {
       Path.of(System.getProperty("puffin.home"), "deploy/monitoring");
 
   @ParameterizedTest
-  @ValueSource(strings = {"alerts", "group-alerts"})
+  @ValueSource(strings = {"alerts", "group-alerts", "backup-alerts"})
   void passesPromtoolTests(String baseName) throws Exception {
     assumeTrue(
         Stream.of(System.getenv("PATH").split(File.pathSeparator))
@@ -38,7 +38,7 @@ class AlertRulesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"alerts", "group-alerts"})
+  @ValueSource(strings = {"alerts", "group-alerts", "backup-alerts"})
   void everyAlertFiresInSomeTest(String baseName) throws IOException {
     assertThat(findNames(baseName + "-test.yaml", "alertname=\"(\\w+)\""))
         .isNotEmpty()

@@ -1,0 +1,120 @@
+"""Measures a backup: the appends beside it, its recovery point, its catch-up and its restore.
+
+The records are random bytes, which do not compress.
+"""
+
+import json
+import re
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+from local_cluster import Cluster, create_parser, require_success, start_cluster, wait_until
+
+WRITER_SOURCE = "CatchUpConsumer.java"
+RECORD_BYTES = 1000
+
+
+def read_metric(port: int, name: str) -> float:
+    """Returns 0 until the instance answers."""
+    try:
+        with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=10) as response:
+            return float(re.search(rf"(?m)^puffin_backup_{name}\S* (\S+)", response.read().decode())[1])
+    except OSError:
+        return 0
+
+
+def measure_age_seconds(port: int) -> float:
+    watermark_seconds = read_metric(port, "watermark_timestamp_seconds")
+    return time.time() - watermark_seconds
+
+
+def read_cpu_seconds(process: subprocess.Popen) -> float:
+    fields = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / 100
+
+
+def measure_steady_state(instance: subprocess.Popen, port: int, seconds: float) -> None:
+    start, start_cpu = time.monotonic(), read_cpu_seconds(instance)
+    start_count = read_metric(port, "uploads_total")
+    ages = []
+    while time.monotonic() - start < seconds:
+        ages.append(measure_age_seconds(port))
+        time.sleep(0.05)
+    ages.sort()
+    print(
+        f"recovery point: p50={ages[len(ages) // 2]:.2f}s p99={ages[len(ages) * 99 // 100]:.2f}s"
+        f" uploadsPerSecond={(read_metric(port, 'uploads_total') - start_count) / seconds:.0f}"
+        f" cores={(read_cpu_seconds(instance) - start_cpu) / seconds:.1f}",
+        flush=True,
+    )
+
+
+def measure_catch_up(instance: subprocess.Popen, port: int) -> None:
+    """Counts from the first upload until the watermark is current again."""
+    wait_until(lambda: read_metric(port, "uploads_total") > 0)
+    start_cpu = read_cpu_seconds(instance)
+    seconds = wait_until(lambda: measure_age_seconds(port) < 5, 600, 0.1)
+    print(
+        f"catch-up: seconds={seconds} MBPerSecond={read_metric(port, 'payload_bytes') / 1e6 / seconds:.0f}"
+        f" cores={(read_cpu_seconds(instance) - start_cpu) / seconds:.1f}",
+        flush=True,
+    )
+
+
+def write_backup(cluster: Cluster, options, store: str) -> None:
+    port = options.base_port + 40
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
+    writer = cluster.start_client(WRITER_SOURCE, "write", options.logs, options.rate, 2, **pipes)
+    writer.stdout.readline()
+    cluster.run_command("consumer", "drop", "warehouse", "--yes")
+
+    def end_phase(name: str) -> None:
+        print(name, file=writer.stdin)
+        print(writer.stdout.readline(), end="", flush=True)
+
+    def start_instance() -> subprocess.Popen:
+        flags = ["--prefix", "ledger/", "--store", store, "--metrics-listen", f"127.0.0.1:{port}"]
+        return cluster.start_command("backup", "start", *flags)
+
+    for phase in ("warm-up", "without backup"):
+        time.sleep(options.phase_seconds)
+        end_phase(phase)
+    instance = start_instance()
+    measure_catch_up(instance, port)
+    end_phase("first copy")
+    measure_steady_state(instance, port, options.phase_seconds)
+    end_phase("with backup")
+    instance.send_signal(signal.SIGTERM)
+    instance.wait()
+    writer.stdin.close()
+    require_success(writer)
+
+
+def measure_restore(cluster: Cluster, store: str) -> None:
+    start = time.monotonic()
+    result = json.loads(cluster.run_command("backup", "restore", "--store", store, "-y", "-o", "json"))
+    seconds = time.monotonic() - start
+    megabytes = sum(log["endSequence"] - log["startSequence"] for log in result["logs"]) * RECORD_BYTES / 1e6
+    print(f"restore: MB={megabytes:.0f} seconds={seconds:.1f} MBPerSecond={megabytes / seconds:.0f}")
+
+
+def run_measurement(arguments: list[str]) -> None:
+    parser = create_parser("backup", __doc__)
+    add_flag = parser.add_argument
+    add_flag("--logs", type=int, default=3000, help="default: %(default)s")
+    add_flag("--rate", type=int, default=100_000, help="records/s of 1,000 bytes; default: %(default)s")
+    add_flag("--phase-seconds", type=float, default=15, help="default: %(default)s")
+    add_flag("--node-capacity", default="12GiB", help="default: %(default)s")
+    add_flag("--store", help="the URL of an empty store; default: a directory under $TMPDIR")
+    options = parser.parse_args(arguments)
+    with tempfile.TemporaryDirectory(prefix="puffin-backup.") as directory:
+        store = options.store or f"file://{directory}"
+        with start_cluster(options, "--node-capacity", options.node_capacity) as cluster:
+            cluster.environment["PUFFIN_ZONE"] = "a"
+            write_backup(cluster, options, store)
+        with start_cluster(options, "--node-capacity", options.node_capacity) as cluster:
+            measure_restore(cluster, store)
