@@ -1,12 +1,13 @@
 """Measures a backup: the appends beside it, its recovery point, its catch-up and its restore.
 
-The records are random bytes, which do not compress.
+The records are random bytes, which do not compress. An idle consumer holds all of them, so the
+first copy and the restore include the truncated ones.
 """
 
-import json
 import re
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -70,7 +71,6 @@ def write_backup(cluster: Cluster, options, store: str) -> None:
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
     writer = cluster.start_client(WRITER_SOURCE, "write", options.logs, options.rate, 2, **pipes)
     writer.stdout.readline()
-    cluster.run_command("consumer", "drop", "warehouse", "--yes")
 
     def end_phase(name: str) -> None:
         print(name, file=writer.stdin)
@@ -86,6 +86,8 @@ def write_backup(cluster: Cluster, options, store: str) -> None:
     instance = start_instance()
     measure_catch_up(instance, port)
     end_phase("first copy")
+    time.sleep(options.phase_seconds)
+    end_phase("second warm-up")
     measure_steady_state(instance, port, options.phase_seconds)
     end_phase("with backup")
     instance.send_signal(signal.SIGTERM)
@@ -95,10 +97,15 @@ def write_backup(cluster: Cluster, options, store: str) -> None:
 
 
 def measure_restore(cluster: Cluster, store: str) -> None:
+    """Includes the start of the command."""
     start = time.monotonic()
-    result = json.loads(cluster.run_command("backup", "restore", "--store", store, "-y", "-o", "json"))
+    pipes = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE, "text": True}
+    restore = cluster.start_command("backup", "restore", "--store", store, "--yes", **pipes)
+    messages = restore.stderr.read()
     seconds = time.monotonic() - start
-    megabytes = sum(log["endSequence"] - log["startSequence"] for log in result["logs"]) * RECORD_BYTES / 1e6
+    sys.stderr.write(messages)
+    require_success(restore)
+    megabytes = int(re.search(r"with (\d+) records", messages)[1]) * RECORD_BYTES / 1e6
     print(f"restore: MB={megabytes:.0f} seconds={seconds:.1f} MBPerSecond={megabytes / seconds:.0f}")
 
 
@@ -110,11 +117,15 @@ def run_measurement(arguments: list[str]) -> None:
     add_flag("--phase-seconds", type=float, default=15, help="default: %(default)s")
     add_flag("--node-capacity", default="12GiB", help="default: %(default)s")
     add_flag("--store", help="the URL of an empty store; default: a directory under $TMPDIR")
+    add_flag("--zone-rtt", help="default: none")
     options = parser.parse_args(arguments)
+    flags = ["--node-capacity", options.node_capacity]
+    flags += ["--zone-rtt", options.zone_rtt] if options.zone_rtt else []
     with tempfile.TemporaryDirectory(prefix="puffin-backup.") as directory:
         store = options.store or f"file://{directory}"
-        with start_cluster(options, "--node-capacity", options.node_capacity) as cluster:
+        with start_cluster(options, *flags) as cluster:
             cluster.environment["PUFFIN_ZONE"] = "a"
             write_backup(cluster, options, store)
-        with start_cluster(options, "--node-capacity", options.node_capacity) as cluster:
+        with start_cluster(options, *flags) as cluster:
+            cluster.environment["PUFFIN_ZONE"] = "a"
             measure_restore(cluster, store)
