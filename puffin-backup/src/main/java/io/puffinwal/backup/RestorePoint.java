@@ -14,6 +14,11 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The logs and consumers of a backup at one time. Thread-safe. */
 public final class RestorePoint implements RestoreSource {
+  /** A log's read-ahead takes up to a third of this. */
+  private static final long HEAP_BYTES_PER_LOG = 32 << 20;
+
+  private static final int MAX_CONCURRENT_LOG_COUNT = 128;
+
   private final List<ShardReader> shards;
   private final Instant time;
   private final List<SourceLog> logs;
@@ -50,6 +55,12 @@ public final class RestorePoint implements RestoreSource {
   @Override
   public List<SourceConsumer> listConsumers() {
     return consumers;
+  }
+
+  @Override
+  public int getMaxConcurrentLogCount() {
+    return Math.clamp(
+        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LOG, 1, MAX_CONCURRENT_LOG_COUNT);
   }
 
   @Override

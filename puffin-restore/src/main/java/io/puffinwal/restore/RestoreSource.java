@@ -24,6 +24,14 @@ public interface RestoreSource {
   List<SourceConsumer> listConsumers();
 
   /**
+   * Returns how many logs to restore at once. Each waits for several round trips, and holds one
+   * {@link RecordReader} and one record of up to 2 MiB, or one replay, outside the client.
+   */
+  default int getMaxConcurrentLogCount() {
+    return 16;
+  }
+
+  /**
    * Starts to read {@code log} at {@code startSequence}, which is from its {@link
    * SourceLog#firstSequence} to its {@link SourceLog#endSequence}.
    */

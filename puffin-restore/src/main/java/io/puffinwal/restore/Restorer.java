@@ -32,8 +32,8 @@ import java.util.function.Function;
  * interruption at any point.
  */
 public final class Restorer {
-  /** Each concurrent log has one record of up to 2 MiB, or one replay, outside the client. */
-  private static final int MAX_CONCURRENT_LOG_COUNT = 16;
+  /** The default of 64 would limit a large log of 1 KB records to 64 KB per round trip. */
+  private static final int MAX_IN_FLIGHT_APPENDS_PER_LOG = 1024;
 
   private interface Task<T> {
     void runTask(T item) throws IOException;
@@ -60,6 +60,7 @@ public final class Restorer {
     List<SourceLog> logs = source.listLogs();
     try (PuffinClient client =
         clientBuilder
+            .setMaxInFlightAppendsPerLog(MAX_IN_FLIGHT_APPENDS_PER_LOG)
             .setFirstSequences(indexByName(logs, SourceLog::firstSequence))
             .setLastSourceEpochs(indexByName(logs, SourceLog::lastEpoch))
             .setSourceTokenOffsets(indexByName(logs, SourceLog::tokenOffset))
@@ -90,11 +91,12 @@ public final class Restorer {
   }
 
   /** Starts no further task after a failure, and throws the first one once all have ended. */
-  private static <T> void runConcurrently(List<T> items, Task<T> task) {
+  private <T> void runConcurrently(List<T> items, Task<T> task) {
     var remainingItems = new ConcurrentLinkedQueue<>(items);
     var firstFailure = new CompletableFuture<Throwable>();
-    try (var executor = Executors.newFixedThreadPool(MAX_CONCURRENT_LOG_COUNT)) {
-      for (int index = 0; index < MAX_CONCURRENT_LOG_COUNT; index++) {
+    int threadCount = source.getMaxConcurrentLogCount();
+    try (var executor = Executors.newFixedThreadPool(threadCount)) {
+      for (int index = 0; index < threadCount; index++) {
         executor.execute(
             () -> {
               try {

@@ -35,6 +35,7 @@ final class S3Store implements ObjectStore {
             .httpClientBuilder(
                 Apache5HttpClient.builder()
                     .maxConnections(MAX_CONNECTION_COUNT)
+                    .connectionAcquisitionTimeout(ATTEMPT_TIMEOUT)
                     .socketTimeout(SOCKET_TIMEOUT))
             .overrideConfiguration(settings -> settings.apiCallAttemptTimeout(ATTEMPT_TIMEOUT));
     String endpoint = location.parameters().get(S3Location.ENDPOINT);
