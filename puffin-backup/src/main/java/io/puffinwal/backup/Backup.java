@@ -1,7 +1,6 @@
 package io.puffinwal.backup;
 
 import io.puffinwal.backup.format.LogTail;
-import io.puffinwal.backup.format.Receipt;
 import io.puffinwal.backup.format.Shard;
 import io.puffinwal.backup.format.Timeline;
 import io.puffinwal.backup.format.UploadSummary;
@@ -16,6 +15,7 @@ import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -100,7 +100,7 @@ public final class Backup {
 
   /** Lists every object of the timeline. */
   public StoredSize measureSize() throws IOException {
-    List<String> directories = new ArrayList<>(List.of(Receipt.getDirectory(timeline)));
+    List<String> directories = new ArrayList<>(List.of(timeline.getReceiptDirectory()));
     for (int index = 0; index < EventConsumer.SLOT_COUNT; index++) {
       Shard shard = new Shard(store, timeline, index);
       directories.addAll(
@@ -186,13 +186,15 @@ public final class Backup {
    * Reads every object, and checks it and its position in its chain.
    *
    * @param earlierHeads results of earlier calls, whose history must be unchanged
+   * @param retention with earlier heads, an expiry is a problem unless this retention explains it
    * @param onBytesRead receives the sizes of the verified blocks, from several threads
    */
-  public Verification verifyObjects(List<HeadHash> earlierHeads, LongConsumer onBytesRead)
+  public Verification verifyObjects(
+      List<HeadHash> earlierHeads, @Nullable Duration retention, LongConsumer onBytesRead)
       throws IOException {
     // A cached manifest would hide a change of its object.
     return BackupVerifier.verifyObjects(
-        store, timeline, openShards(new ManifestCache()), earlierHeads, onBytesRead);
+        store, timeline, openShards(new ManifestCache()), earlierHeads, retention, onBytesRead);
   }
 
   /**

@@ -61,9 +61,9 @@ public final class BackupInstance implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
-  /** The buffers take a quarter of the heap. Beyond that, the records wait on the nodes. */
+  /** An eighth of the heap, and their uploads twice as much. Further records wait on the nodes. */
   private final int bufferBytes =
-      (int) Math.min(MAX_BUFFER_BYTES, Runtime.getRuntime().maxMemory() / 4);
+      (int) Math.min(MAX_BUFFER_BYTES, Runtime.getRuntime().maxMemory() / 8);
 
   private final Semaphore freeBytes = new Semaphore(bufferBytes, /* fair= */ true);
 

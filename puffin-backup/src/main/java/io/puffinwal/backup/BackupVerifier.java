@@ -14,6 +14,7 @@ import io.puffinwal.backup.store.ObjectStore;
 import io.puffinwal.backup.store.ObjectStore.StoredObject;
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies the receipts, the shards and the head hashes of one timeline. */
 final class BackupVerifier {
@@ -45,18 +47,19 @@ final class BackupVerifier {
       Timeline timeline,
       List<ShardReader> shards,
       List<HeadHash> earlierHeads,
+      @Nullable Duration retention,
       LongConsumer onBytesRead)
       throws IOException {
     var verifier = new BackupVerifier(store, timeline, shards);
     verifier.verifyShards(verifier.readUploadCounts(), onBytesRead);
     return verifier.problems.isEmpty()
-        ? verifier.verifyHeads(earlierHeads)
+        ? verifier.verifyHeads(earlierHeads, retention)
         : new Verification(timeline.number(), verifier.problems, null, null);
   }
 
   private long[] readUploadCounts() throws IOException {
     long[] uploadCounts = new long[shards.size()];
-    String directory = Receipt.getDirectory(timeline);
+    String directory = timeline.getReceiptDirectory();
     for (StoredObject object : store.listObjects(directory, "")) {
       try {
         List<Long> counts = Receipt.readReceipt(store, object.key()).uploadCounts();
@@ -89,9 +92,17 @@ final class BackupVerifier {
         .forEach(problem -> problem.ifPresent(problems::add));
   }
 
-  private Verification verifyHeads(List<HeadHash> earlierHeads) throws IOException {
+  private Verification verifyHeads(List<HeadHash> earlierHeads, @Nullable Duration retention)
+      throws IOException {
     long watermarkMillis = TimeRange.readRange(shards).watermarkMillis();
     long expiryMillis = Collections.max(ShardReader.queryAll(shards, ShardView::getExpiryMillis));
+    // No hash covers a base, so a forger could pass off a rewritten history as an expired one.
+    if (!earlierHeads.isEmpty() && expiryMillis > computeHorizonMillis(retention)) {
+      problems.add(
+          "History has expired that the stated retention would have kept: expiryTime=%s retention=%s"
+              .formatted(
+                  Instant.ofEpochMilli(expiryMillis), retention == null ? "none" : retention));
+    }
     for (HeadHash head : earlierHeads) {
       if (head.watermarkMillis() > watermarkMillis) {
         problems.add(
@@ -110,6 +121,18 @@ final class BackupVerifier {
         problems,
         problems.isEmpty() && watermarkMillis > expiryMillis ? computeHead(watermarkMillis) : null,
         expiryMillis == 0 ? null : Instant.ofEpochMilli(expiryMillis));
+  }
+
+  /** Lists the shards again, because a query may have moved to a view with a later expiry. */
+  private long computeHorizonMillis(@Nullable Duration retention) throws IOException {
+    if (retention == null) {
+      return 0;
+    }
+    long watermarkMillis =
+        TimeRange.readRange(shards.stream().map(ShardReader::reopenShard).toList())
+            .watermarkMillis();
+    return Math.max(
+        0, Math.min(watermarkMillis, System.currentTimeMillis()) - retention.toMillis());
   }
 
   private HeadHash computeHead(long watermarkMillis) throws IOException {

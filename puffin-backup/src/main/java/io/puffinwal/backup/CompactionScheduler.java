@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class CompactionScheduler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CompactionScheduler.class);
 
-  /** Each thread holds up to a sixteenth of the heap and three copies of a part. */
+  /** Each thread holds its inputs' windows, and two copies of a part. */
   private static final long HEAP_BYTES_PER_THREAD = 1L << 30;
 
   private static final int MAX_THREAD_COUNT = 4;

@@ -23,7 +23,7 @@ final class ReceiptWriter {
 
   ReceiptWriter(ObjectStore store, Timeline timeline) {
     this.store = store;
-    directory = Receipt.getDirectory(timeline);
+    directory = timeline.getReceiptDirectory();
   }
 
   /** Even a stale upload proves that the chain has its number. */

@@ -89,7 +89,7 @@ class BackupInstanceTest {
 
     assertThat(second.getMetrics().shardCount()).isEqualTo(EventConsumer.SLOT_COUNT);
     assertThat(Backup.open(store).readStatus().recordCount()).isEqualTo(logCount);
-    assertThat(Backup.open(store).verifyObjects(List.of(), _ -> {}).problems()).isEmpty();
+    assertThat(Backup.open(store).verifyObjects(List.of(), null, _ -> {}).problems()).isEmpty();
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.puffinwal.backup.upload.ShardUploader;
 import io.puffinwal.backup.upload.StaleUploadException;
 import io.puffinwal.client.ConsumerEvent;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,7 +114,9 @@ final class BackupSimulation {
   }
 
   Verification verifyObjects(List<HeadHash> earlierHeads) throws IOException {
-    return BackupVerifier.verifyObjects(store, timeline, openShards(), earlierHeads, _ -> {});
+    Duration retention = retentionMillis == 0 ? null : Duration.ofMillis(retentionMillis);
+    return BackupVerifier.verifyObjects(
+        store, timeline, openShards(), earlierHeads, retention, _ -> {});
   }
 
   private void pauseCaller() {

@@ -19,11 +19,13 @@ import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.SlotProgress;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** One shard with one log, whose record n has the timestamp (n + 1) * 10 s. */
 abstract class ShardFixture implements SourceCluster {
@@ -117,11 +119,21 @@ abstract class ShardFixture implements SourceCluster {
   }
 
   Verification verifyShard(HeadHash... heads) throws IOException {
+    return verifyShard(null, List.of(heads));
+  }
+
+  Verification verifyShard(Duration retention, HeadHash head) throws IOException {
+    return verifyShard(retention, List.of(head));
+  }
+
+  private Verification verifyShard(@Nullable Duration retention, List<HeadHash> heads)
+      throws IOException {
     return BackupVerifier.verifyObjects(
         store,
         timeline,
         List.of(new ShardReader(shard, new ManifestCache())),
-        List.of(heads),
+        heads,
+        retention,
         _ -> {});
   }
 

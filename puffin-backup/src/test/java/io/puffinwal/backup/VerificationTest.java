@@ -2,12 +2,14 @@ package io.puffinwal.backup;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.puffinwal.backup.compact.Compactor.Expiry;
 import io.puffinwal.backup.format.RunId;
 import io.puffinwal.backup.upload.ShardUploader;
 import io.puffinwal.client.LogRecord;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +64,13 @@ class VerificationTest extends ShardFixture {
       assertThat(listProblems()).as("key=%s", key).singleElement().asString().contains("missing");
       store.objects.put(key, content);
     }
+  }
+
+  @Test
+  void missingTimelineIsAnErrorInsteadOfAnEmptyStore() {
+    store.objects.remove("timelines/000001");
+
+    assertThatIOException().isThrownBy(() -> Backup.open(store)).withMessageContaining("missing");
   }
 
   @Test
@@ -121,11 +130,26 @@ class VerificationTest extends ShardFixture {
 
     compactShard(new Expiry(Long.MAX_VALUE, 0));
 
-    assertThat(verifyShard(head).problems()).singleElement().asString().contains("Retention");
+    assertThat(verifyShard(Duration.ofMillis(1), head).problems())
+        .singleElement()
+        .asString()
+        .contains("Retention");
+  }
+
+  @Test
+  void expiryThatTheAuditorDoesNotExpectIsAProblem() throws Exception {
+    HeadHash head = requireNonNull(verifyShard().head());
+
+    compactShard(new Expiry(Long.MAX_VALUE, 0));
+
+    // The base ends six uploads, or 60 s, before the watermark.
+    assertThat(verifyShard(head).problems()).singleElement().asString().contains("retention=none");
+    assertThat(verifyShard(Duration.ofSeconds(61), head).problems()).hasSize(1);
+    assertThat(verifyShard(Duration.ofSeconds(60), head).problems()).isEmpty();
   }
 
   private List<String> listProblems() throws IOException {
-    return Backup.open(store).verifyObjects(List.of(), _ -> {}).problems();
+    return Backup.open(store).verifyObjects(List.of(), null, _ -> {}).problems();
   }
 
   private void swapObjects(String key, String otherKey) {

@@ -70,15 +70,15 @@ final class RunMerger {
     RunId id = new RunId(firstNumber, manifests.getLast().id().lastNumber());
     Map<String, LogTail> tails = new TreeMap<>(view.readTails(startIndex));
     manifests.forEach(run -> run.logs().forEach(log -> tails.put(log.name(), log.tail())));
-    // All windows together take a sixteenth of the heap.
+    // All windows together take about 3% of the heap.
     int windowBytes =
         Math.clamp(
-            Runtime.getRuntime().maxMemory() / 32 / manifests.size(),
+            Runtime.getRuntime().maxMemory() / 64 / manifests.size(),
             MIN_WINDOW_BYTES,
             MAX_WINDOW_BYTES);
     List<RunScanner> inputs =
         manifests.stream().map(manifest -> new RunScanner(manifest, windowBytes)).toList();
-    try (var writer = new RunWriter(view.getShard(), id, targetPartBytes)) {
+    try (var writer = new RunWriter(view.getShard(), id, targetPartBytes, computeInputBytes())) {
       for (Map.Entry<String, LogTail> log : tails.entrySet()) {
         List<LogVersion> versions = listVersions(log.getKey());
         long startSequence = 0;

@@ -27,7 +27,7 @@ public record Block(
   static final int TARGET_DECODED_BYTES = 2 << 20;
 
   /** Leaves space for one record of the greatest size. */
-  private static final int MAX_DECODED_BYTES = 8 << 20;
+  static final int MAX_DECODED_BYTES = 8 << 20;
 
   /** Returns the records of {@code frame}, which was read from the object {@code key}. */
   public List<StoredRecord> decodeRecords(String key, byte[] frame) throws DamagedObjectException {

@@ -12,9 +12,6 @@ import java.util.List;
  * @param uploadCounts by shard index
  */
 public record Receipt(List<Long> uploadCounts) {
-  public static String getDirectory(Timeline timeline) {
-    return timeline.getDirectory() + "receipts/";
-  }
 
   public static Receipt readReceipt(ObjectStore store, String key) throws IOException {
     record Content(String key, Receipt receipt) {}

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class RunWriter implements AutoCloseable {
   private static final int COMPRESSION_LEVEL = 1;
 
+  /** A record's header, and its share of the frame. */
+  private static final int MAX_RECORD_OVERHEAD_BYTES = 64;
+
   private final Shard shard;
   private final RunId id;
   private final int targetPartBytes;
@@ -31,12 +34,26 @@ public final class RunWriter implements AutoCloseable {
   private @Nullable LogRecord firstRecord;
   private @Nullable LogRecord lastRecord;
 
-  /** The writer stores a part whenever it holds {@code targetPartBytes} of compressed blocks. */
-  public RunWriter(Shard shard, RunId id, int targetPartBytes) {
+  /**
+   * Creates a writer that stores a part whenever it holds {@code targetPartBytes} of blocks.
+   *
+   * @param expectedBytes of all blocks, so that the buffer need not grow by copying
+   */
+  public RunWriter(Shard shard, RunId id, int targetPartBytes, long expectedBytes) {
     this.shard = shard;
     this.id = id;
     this.targetPartBytes = targetPartBytes;
     compressor.setLevel(COMPRESSION_LEVEL);
+    part.reserveBytes(
+        (int)
+            Math.min(
+                Zstd.compressBound(expectedBytes),
+                (long) targetPartBytes + Block.MAX_DECODED_BYTES));
+  }
+
+  /** Returns about the size of {@code record} in a block that does not compress. */
+  public static int estimateBytes(LogRecord record) {
+    return record.payload().length + MAX_RECORD_OVERHEAD_BYTES;
   }
 
   /** Adds a record of the log that the next {@link #finishLog} names. */

@@ -1,9 +1,13 @@
 package io.puffinwal.backup.format;
 
+import static java.util.stream.Collectors.toCollection;
+
 import io.puffinwal.backup.store.DamagedObjectException;
 import io.puffinwal.backup.store.ObjectStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.UUID;
 
 /**
@@ -24,14 +28,26 @@ public record Timeline(
     int shortRunLength,
     int longRunLength) {
   private static final String DIRECTORY = "timelines/";
+  private static final String RECEIPTS = "receipts/";
 
-  /** Returns the numbers of the store's timelines in ascending order. */
+  /**
+   * Returns the numbers of the store's timelines in ascending order. They include one that has
+   * receipts but has lost its own object, so that no command silently uses another.
+   */
   public static List<Integer> listNumbers(ObjectStore store) throws IOException {
-    return store.listObjects(DIRECTORY, "").stream()
-        .map(object -> object.key().substring(DIRECTORY.length()))
-        .filter(name -> name.matches("[0-9]{6}"))
-        .map(Integer::valueOf)
-        .toList();
+    NavigableSet<Integer> numbers =
+        store.listObjects(DIRECTORY, "").stream()
+            .map(object -> object.key().substring(DIRECTORY.length()))
+            .filter(name -> name.matches("[0-9]{6}"))
+            .map(Integer::valueOf)
+            .collect(toCollection(TreeSet::new));
+    for (int number = 1; number <= (numbers.isEmpty() ? 0 : numbers.last()) + 1; number++) {
+      if (!numbers.contains(number)
+          && !store.listObjects(formatDirectory(number) + RECEIPTS, "").isEmpty()) {
+        numbers.add(number);
+      }
+    }
+    return List.copyOf(numbers);
   }
 
   public static Timeline readTimeline(ObjectStore store, int number) throws IOException {
@@ -62,7 +78,11 @@ public record Timeline(
 
   /** Returns the prefix of the keys of all other objects of this timeline. */
   public String getDirectory() {
-    return "timeline-" + RunId.padNumber(number, 6) + "/";
+    return formatDirectory(number);
+  }
+
+  public String getReceiptDirectory() {
+    return getDirectory() + RECEIPTS;
   }
 
   Encoder encodeContent() {
@@ -74,6 +94,10 @@ public record Timeline(
         .writeString(snapshotPrefix)
         .writeInt(shortRunLength)
         .writeInt(longRunLength);
+  }
+
+  private static String formatDirectory(int number) {
+    return "timeline-" + RunId.padNumber(number, 6) + "/";
   }
 
   private static String formatKey(int number) {

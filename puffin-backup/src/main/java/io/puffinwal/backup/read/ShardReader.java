@@ -26,6 +26,11 @@ public final class ShardReader {
     this.cache = cache;
   }
 
+  /** Returns a reader that lists the shard anew. */
+  public ShardReader reopenShard() {
+    return new ShardReader(shard, cache);
+  }
+
   public ObjectStore getStore() {
     return shard.store();
   }

@@ -197,7 +197,13 @@ final class UploadBuilder {
     var hasher = new UploadHasher();
     long recordCount = chain.summary().recordCount();
     long payloadBytes = chain.summary().payloadBytes();
-    try (var writer = new RunWriter(shard, new RunId(number, number), Integer.MAX_VALUE)) {
+    long expectedBytes =
+        logs.values().stream()
+            .flatMap(log -> log.records.stream())
+            .mapToLong(RunWriter::estimateBytes)
+            .sum();
+    try (var writer =
+        new RunWriter(shard, new RunId(number, number), Integer.MAX_VALUE, expectedBytes)) {
       for (Map.Entry<String, PendingLog> entry : logs.entrySet()) {
         PendingLog log = entry.getValue();
         log.versions.forEach(version -> hasher.addVersion(entry.getKey(), version));

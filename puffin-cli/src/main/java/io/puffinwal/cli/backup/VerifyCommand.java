@@ -10,6 +10,7 @@ import io.puffinwal.console.OutputOptions;
 import io.puffinwal.console.ReadOnlyCommand;
 import io.puffinwal.protocol.text.Units;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -46,6 +47,12 @@ final class VerifyCommand implements Callable<Integer>, ReadOnlyCommand {
       description = "A head hash of an earlier verification. May be repeated.")
   private List<String> headTexts = new ArrayList<>();
 
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      description = "With --head, accept that history older than this has expired. Default: none.")
+  private @Nullable Duration retention;
+
   @Mixin private StoreOptions storeOptions;
   @Mixin private OutputOptions outputOptions;
 
@@ -66,6 +73,7 @@ final class VerifyCommand implements Callable<Integer>, ReadOnlyCommand {
             Backup.open(store, number)
                 .verifyObjects(
                     heads.stream().filter(head -> head.timeline() == number).toList(),
+                    retention,
                     readBytes::add);
         problems.addAll(verification.problems());
         timelines.add(
