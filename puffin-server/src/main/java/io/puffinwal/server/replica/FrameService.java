@@ -10,11 +10,13 @@ import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.runtime.Tuning;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Objects;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ final class FrameService {
 
   private final long[] committedCounts = new long[AppendFrame.MAX_ENTRY_COUNT];
   private int queuedPushBytes;
+  private final ArrayDeque<Runnable> delayedPushes = new ArrayDeque<>();
 
   FrameService(NodeContext context, EntryExecutor requests) {
     this.context = context;
@@ -218,6 +221,12 @@ final class FrameService {
   private void pushEntries(ResolvedFrame frame, IntList entries) {
     if (queuedPushBytes > InboundStreamTable.MAX_UNCOMMITTED_BYTES) {
       reportCommits(frame, entries);
+    } else if (!entries.isEmpty()
+        && (Tuning.PUSH_INTERVAL.getNanos() > 0 || !delayedPushes.isEmpty())) {
+      if (delayedPushes.isEmpty()) {
+        context.loop().schedule(Tuning.PUSH_INTERVAL.getNanos(), this::runDelayedPushes);
+      }
+      delayedPushes.add(() -> reportCommits(frame, entries));
     } else if (!entries.isEmpty()) {
       queuedPushBytes += frame.getSizeBytes();
       context
@@ -228,6 +237,12 @@ final class FrameService {
                 queuedPushBytes -= frame.getSizeBytes();
                 reportCommits(frame, entries);
               });
+    }
+  }
+
+  private void runDelayedPushes() {
+    while (!delayedPushes.isEmpty()) {
+      delayedPushes.remove().run();
     }
   }
 
