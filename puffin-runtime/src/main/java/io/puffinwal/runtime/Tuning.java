@@ -16,7 +16,10 @@ public enum Tuning {
   MIN_COMMIT_INTERVAL,
   PUSH_INTERVAL,
   INLINE_WRITE,
-  DEFER_DURING_WRITE;
+  DEFER_DURING_WRITE,
+  ACK_SPACING,
+  FLUSH_AFTER_SLICE,
+  PACED_PUSH_INTERVAL;
 
   private static final ByteBuffer VALUES = mapValues();
 

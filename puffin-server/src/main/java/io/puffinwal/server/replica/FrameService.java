@@ -46,6 +46,7 @@ final class FrameService {
 
   private final long[] committedCounts = new long[AppendFrame.MAX_ENTRY_COUNT];
   private int queuedPushBytes;
+  private long lastPushNanos;
   private final ArrayDeque<Runnable> delayedPushes = new ArrayDeque<>();
 
   FrameService(NodeContext context, EntryExecutor requests) {
@@ -222,9 +223,17 @@ final class FrameService {
     if (queuedPushBytes > InboundStreamTable.MAX_UNCOMMITTED_BYTES) {
       reportCommits(frame, entries);
     } else if (!entries.isEmpty()
-        && (Tuning.PUSH_INTERVAL.getNanos() > 0 || !delayedPushes.isEmpty())) {
+        && (Tuning.PACED_PUSH_INTERVAL.getNanos() > 0 || !delayedPushes.isEmpty())) {
       if (delayedPushes.isEmpty()) {
-        context.loop().schedule(Tuning.PUSH_INTERVAL.getNanos(), this::runDelayedPushes);
+        Runnable submit =
+            () -> context.loop().executeInGroup(SchedulingGroup.TAIL, this::runDelayedPushes);
+        long delayNanos =
+            lastPushNanos + Tuning.PACED_PUSH_INTERVAL.getNanos() - context.loop().getNanoTime();
+        if (delayNanos > 0) {
+          context.loop().schedule(delayNanos, submit);
+        } else {
+          submit.run();
+        }
       }
       delayedPushes.add(() -> reportCommits(frame, entries));
     } else if (!entries.isEmpty()) {
@@ -241,6 +250,7 @@ final class FrameService {
   }
 
   private void runDelayedPushes() {
+    lastPushNanos = context.loop().getNanoTime();
     while (!delayedPushes.isEmpty()) {
       delayedPushes.remove().run();
     }

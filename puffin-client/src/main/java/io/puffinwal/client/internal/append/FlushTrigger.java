@@ -122,6 +122,12 @@ final class FlushTrigger {
   /** Counts sent records whose acknowledgement has arrived or is no longer expected. */
   void recordSettled(int recordCount) {
     addInFlightRecords(-recordCount);
+    if (deadlineTimer != null
+        && Tuning.ACK_SPACING.getNanos() > 0
+        && loop.getNanoTime() - lastFlushNanos > Tuning.ACK_SPACING.getNanos()) {
+      cancelDeadline();
+      endDelay();
+    }
     if (deadlineTimer != null && computeDelayNanos() < delayNanos) {
       startDelay();
     }
