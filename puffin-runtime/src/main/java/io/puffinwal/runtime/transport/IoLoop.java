@@ -8,7 +8,6 @@ import io.netty.util.concurrent.Future;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.TaskScheduler;
-import io.puffinwal.runtime.Tuning;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
@@ -242,14 +241,10 @@ class IoLoop implements EventLoop {
         mayHaveWork = !isStopped && flushConnections();
         long busyNanos = excludePause(hasPolled ? System.nanoTime() - startNanos : 0);
         if (pendingSlice != null) {
+          mayHaveWork = true;
           if (!taskScheduler.chargeBacklog(busyNanos) || !hasBacklog) {
             runSlices();
           }
-          mayHaveWork |=
-              Tuning.FLUSH_AFTER_SLICE.getNanos() == 0
-                  || isStopped
-                  || flushConnections()
-                  || pendingSlice != null;
         }
         monitor.endIteration();
       }

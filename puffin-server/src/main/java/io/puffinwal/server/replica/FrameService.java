@@ -10,13 +10,11 @@ import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.runtime.SchedulingGroup;
-import io.puffinwal.runtime.Tuning;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Objects;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +44,6 @@ final class FrameService {
 
   private final long[] committedCounts = new long[AppendFrame.MAX_ENTRY_COUNT];
   private int queuedPushBytes;
-  private long lastPushNanos;
-  private final ArrayDeque<Runnable> delayedPushes = new ArrayDeque<>();
 
   FrameService(NodeContext context, EntryExecutor requests) {
     this.context = context;
@@ -222,20 +218,6 @@ final class FrameService {
   private void pushEntries(ResolvedFrame frame, IntList entries) {
     if (queuedPushBytes > InboundStreamTable.MAX_UNCOMMITTED_BYTES) {
       reportCommits(frame, entries);
-    } else if (!entries.isEmpty()
-        && (Tuning.PACED_PUSH_INTERVAL.getNanos() > 0 || !delayedPushes.isEmpty())) {
-      if (delayedPushes.isEmpty()) {
-        Runnable submit =
-            () -> context.loop().executeInGroup(SchedulingGroup.TAIL, this::runDelayedPushes);
-        long delayNanos =
-            lastPushNanos + Tuning.PACED_PUSH_INTERVAL.getNanos() - context.loop().getNanoTime();
-        if (delayNanos > 0) {
-          context.loop().schedule(delayNanos, submit);
-        } else {
-          submit.run();
-        }
-      }
-      delayedPushes.add(() -> reportCommits(frame, entries));
     } else if (!entries.isEmpty()) {
       queuedPushBytes += frame.getSizeBytes();
       context
@@ -246,13 +228,6 @@ final class FrameService {
                 queuedPushBytes -= frame.getSizeBytes();
                 reportCommits(frame, entries);
               });
-    }
-  }
-
-  private void runDelayedPushes() {
-    lastPushNanos = context.loop().getNanoTime();
-    while (!delayedPushes.isEmpty()) {
-      delayedPushes.remove().run();
     }
   }
 

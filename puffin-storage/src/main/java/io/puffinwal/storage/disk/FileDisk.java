@@ -8,7 +8,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.netty.buffer.AdaptiveByteBufAllocator;
 import io.netty.buffer.ByteBufAllocator;
 import io.puffinwal.protocol.message.Read;
-import io.puffinwal.runtime.Tuning;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -200,7 +199,7 @@ public final class FileDisk implements Disk {
     }
 
     submit(
-        Tuning.INLINE_WRITE.getNanos() > 0 ? Runnable::run : journalWriter,
+        journalWriter,
         () -> {
           journalTimer.startWrite();
           files.writeFully(fileName, offset, buffers);

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.VarIntBuffer;
 import io.puffinwal.runtime.EventLoop;
-import io.puffinwal.runtime.Tuning;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.ArrayList;
@@ -162,12 +161,8 @@ public final class JournalWriter {
           (long) ((double) (nowNanos - lastCommitStartNanos) * FULL_BATCH_BYTES / batchBytes);
       nextCommitNanos =
           nowNanos + Math.clamp(Math.min(intervalNanos, fillNanos), 0, MAX_INTERVAL_NANOS);
-      if (Tuning.MIN_COMMIT_INTERVAL.getNanos() > 0) {
-        nextCommitNanos = nowNanos + Tuning.MIN_COMMIT_INTERVAL.getNanos();
-      }
       committedWriteCount = writeCount;
-      loop.deferSocketReads(
-          Math.max(nextCommitNanos, nowNanos + Tuning.DEFER_DURING_WRITE.getNanos()));
+      loop.deferSocketReads(nextCommitNanos);
       writeBatch(nowNanos);
     }
   }
@@ -212,7 +207,6 @@ public final class JournalWriter {
     isWriting = false;
     boolean hasAdvanced = !mark.equals(durableMark);
     durableMark = mark;
-    loop.deferSocketReads(nextCommitNanos);
     // The disk works on the next batch while the responses for this one are sent.
     writeBatchOrDelay();
     callbacks.forEach(Runnable::run);

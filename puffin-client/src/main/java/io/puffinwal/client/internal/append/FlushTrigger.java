@@ -1,7 +1,6 @@
 package io.puffinwal.client.internal.append;
 
 import io.puffinwal.runtime.EventLoop;
-import io.puffinwal.runtime.Tuning;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -122,17 +121,8 @@ final class FlushTrigger {
   /** Counts sent records whose acknowledgement has arrived or is no longer expected. */
   void recordSettled(int recordCount) {
     addInFlightRecords(-recordCount);
-    if (deadlineTimer != null
-        && Tuning.ACK_SPACING.getNanos() > 0
-        && loop.getNanoTime() - lastFlushNanos > Tuning.ACK_SPACING.getNanos()) {
-      cancelDeadline();
-      endDelay();
-    }
     if (deadlineTimer != null && computeDelayNanos() < delayNanos) {
       startDelay();
-    }
-    if (deadlineTimer != null && inFlightRecordCount == 0 && Tuning.DEFER_SPARE_ACK.getNanos() > 0) {
-      loop.deferSocketReads(lastFlushNanos + delayNanos);
     }
   }
 
@@ -151,7 +141,6 @@ final class FlushTrigger {
       hasSentRecords = false;
       undelayedFlushCount = Math.max(0, undelayedFlushCount - 1);
       lastFlushNanos = loop.getNanoTime();
-      loop.deferSocketReads(lastFlushNanos + Tuning.DEFER_AFTER_FLUSH.getNanos());
     }
     startDelay();
   }
@@ -159,11 +148,6 @@ final class FlushTrigger {
   private long computeDelayNanos() {
     long spacingNanos = meanRoundTripNanos.getAsLong() / FLUSHES_PER_ROUND_TRIP;
     long deadlineNanos = Math.max(MIN_DEADLINE_NANOS, Math.min(MAX_DEADLINE_NANOS, spacingNanos));
-    if (Tuning.FLUSH_DEADLINE.getNanos() > 0) {
-      return Math.max(
-          Tuning.MIN_FLUSH_INTERVAL.getNanos(),
-          Math.min(inFlightRecordCount * DELAY_PER_RECORD_NANOS, Tuning.FLUSH_DEADLINE.getNanos()));
-    }
     return undelayedFlushCount > 0
         ? 0
         : Math.min(inFlightRecordCount * DELAY_PER_RECORD_NANOS, deadlineNanos);
