@@ -8,21 +8,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one event loop sends its accepted appends: at once while little is in flight, and
- * otherwise when the acknowledgement of the earlier flushes arrives. A deadline bounds that wait,
- * so a long round trip has a few evenly spaced flushes in flight. The alternatives are in
- * journal/flush-trigger.md and journal/delay-estimator.md.
+ * otherwise at a deadline that grows with the records in flight. A steady stream of appends thus
+ * has evenly spaced flushes, however short the round trip is. An acknowledgement ends the wait if
+ * nothing was appended meanwhile, because the callers then wait for it. The alternatives are in
+ * journal/cost-per-record.md and journal/flush-trigger.md.
  *
  * <p>Only the methods that say so are thread-safe.
  */
 final class FlushTrigger {
   /** Each flush costs system calls and wake-ups here and on every voter, whatever its size. */
-  private static final int FLUSHES_PER_ROUND_TRIP = 3;
+  private static final int FLUSHES_PER_ROUND_TRIP = 2;
 
   /** Few records in flight come from callers that wait for them, and no batch would grow. */
-  private static final long DELAY_PER_RECORD_NANOS = 100_000;
+  private static final long DELAY_PER_RECORD_NANOS = 150_000;
+
+  /** A shorter wait saves less than its timer costs. */
+  private static final long MIN_WAIT_NANOS = 150_000;
 
   // The range of the deadline while many records are in flight.
-  private static final long MIN_DEADLINE_NANOS = 700_000;
+  private static final long MIN_DEADLINE_NANOS = 1_000_000;
   private static final long MAX_DEADLINE_NANOS = 2_000_000;
 
   /**
@@ -121,8 +125,14 @@ final class FlushTrigger {
   /** Counts sent records whose acknowledgement has arrived or is no longer expected. */
   void recordSettled(int recordCount) {
     addInFlightRecords(-recordCount);
-    if (deadlineTimer != null && computeDelayNanos() < delayNanos) {
+    if (deadlineTimer == null) {
+      return;
+    }
+    if (!isRequested && computeDelayNanos() < delayNanos) {
       startDelay();
+    } else if (inFlightRecordCount == 0) {
+      // The acknowledgements beyond the quorum need no wake-up of their own.
+      loop.deferSocketReads(lastFlushNanos + delayNanos);
     }
   }
 
@@ -158,7 +168,7 @@ final class FlushTrigger {
     long nowNanos = loop.getNanoTime();
     long idleNanos = nowNanos - lastAppendNanos.get();
     boolean isIneffective =
-        idleNanos > Math.max(DELAY_PER_RECORD_NANOS, (nowNanos - lastFlushNanos) / 2);
+        idleNanos > Math.max(MIN_WAIT_NANOS, (nowNanos - lastFlushNanos) / 2);
     ineffectiveWaitCount = isIneffective ? ineffectiveWaitCount + 1 : 0;
     if (ineffectiveWaitCount == CLOSED_LOOP_WAIT_COUNT) {
       ineffectiveWaitCount = 0;
@@ -170,8 +180,7 @@ final class FlushTrigger {
     cancelDeadline();
     delayNanos = computeDelayNanos();
     long remainingNanos = delayNanos - (loop.getNanoTime() - lastFlushNanos);
-    // Such a short wait saves less than its timer costs.
-    if (remainingNanos <= DELAY_PER_RECORD_NANOS) {
+    if (remainingNanos <= MIN_WAIT_NANOS) {
       endDelay();
     } else {
       deadlineTimer = loop.schedule(remainingNanos, deadlineTask);
