@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.append;
 
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Tuning;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -128,9 +129,9 @@ final class FlushTrigger {
     if (deadlineTimer == null) {
       return;
     }
-    if (!isRequested && computeDelayNanos() < delayNanos) {
+    if ((!isRequested || Tuning.OLD_FLUSH_RULE.getNanos() > 0) && computeDelayNanos() < delayNanos) {
       startDelay();
-    } else if (inFlightRecordCount == 0) {
+    } else if (inFlightRecordCount == 0 && Tuning.READ_SPARE_ACK.getNanos() == 0) {
       // The acknowledgements beyond the quorum need no wake-up of their own.
       loop.deferSocketReads(lastFlushNanos + delayNanos);
     }
@@ -156,8 +157,11 @@ final class FlushTrigger {
   }
 
   private long computeDelayNanos() {
+    if (Tuning.OLD_FLUSH_RULE.getNanos() > 0 && undelayedFlushCount == 0) {
+      return Math.min(inFlightRecordCount * 100_000L, Math.max(700_000, Math.min(MAX_DEADLINE_NANOS, meanRoundTripNanos.getAsLong() / 3)));
+    }
     long spacingNanos = meanRoundTripNanos.getAsLong() / FLUSHES_PER_ROUND_TRIP;
-    long deadlineNanos = Math.max(MIN_DEADLINE_NANOS, Math.min(MAX_DEADLINE_NANOS, spacingNanos));
+    long deadlineNanos = Math.max(Tuning.FLUSH_DEADLINE.getNanos(MIN_DEADLINE_NANOS), Math.min(MAX_DEADLINE_NANOS, spacingNanos));
     return undelayedFlushCount > 0
         ? 0
         : Math.min(inFlightRecordCount * DELAY_PER_RECORD_NANOS, deadlineNanos);
