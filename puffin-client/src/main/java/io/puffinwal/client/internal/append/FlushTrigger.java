@@ -1,7 +1,6 @@
 package io.puffinwal.client.internal.append;
 
 import io.puffinwal.runtime.EventLoop;
-import io.puffinwal.runtime.Tuning;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -9,25 +8,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one event loop sends its accepted appends: at once while little is in flight, and
- * otherwise at a deadline that grows with the records in flight. A steady stream of appends thus
- * has evenly spaced flushes, however short the round trip is. An acknowledgement ends the wait if
- * nothing was appended meanwhile, because the callers then wait for it. The alternatives are in
- * journal/cost-per-record.md and journal/flush-trigger.md.
+ * otherwise when the acknowledgement of the earlier flushes arrives. A deadline bounds that wait,
+ * so a long round trip has a few evenly spaced flushes in flight. The alternatives are in
+ * journal/flush-trigger.md and journal/delay-estimator.md.
  *
  * <p>Only the methods that say so are thread-safe.
  */
 final class FlushTrigger {
   /** Each flush costs system calls and wake-ups here and on every voter, whatever its size. */
-  private static final int FLUSHES_PER_ROUND_TRIP = 2;
+  private static final int FLUSHES_PER_ROUND_TRIP = 3;
 
   /** Few records in flight come from callers that wait for them, and no batch would grow. */
-  private static final long DELAY_PER_RECORD_NANOS = 150_000;
-
-  /** A shorter wait saves less than its timer costs. */
-  private static final long MIN_WAIT_NANOS = 150_000;
+  private static final long DELAY_PER_RECORD_NANOS = 100_000;
 
   // The range of the deadline while many records are in flight.
-  private static final long MIN_DEADLINE_NANOS = 1_000_000;
+  private static final long MIN_DEADLINE_NANOS = 700_000;
   private static final long MAX_DEADLINE_NANOS = 2_000_000;
 
   /**
@@ -126,14 +121,8 @@ final class FlushTrigger {
   /** Counts sent records whose acknowledgement has arrived or is no longer expected. */
   void recordSettled(int recordCount) {
     addInFlightRecords(-recordCount);
-    if (deadlineTimer == null) {
-      return;
-    }
-    if ((!isRequested || Tuning.OLD_FLUSH_RULE.getNanos() > 0) && computeDelayNanos() < delayNanos) {
+    if (deadlineTimer != null && computeDelayNanos() < delayNanos) {
       startDelay();
-    } else if (inFlightRecordCount == 0 && Tuning.READ_SPARE_ACK.getNanos() == 0) {
-      // The acknowledgements beyond the quorum need no wake-up of their own.
-      loop.deferSocketReads(lastFlushNanos + delayNanos);
     }
   }
 
@@ -157,11 +146,8 @@ final class FlushTrigger {
   }
 
   private long computeDelayNanos() {
-    if (Tuning.OLD_FLUSH_RULE.getNanos() > 0 && undelayedFlushCount == 0) {
-      return Math.min(inFlightRecordCount * 100_000L, Math.max(700_000, Math.min(MAX_DEADLINE_NANOS, meanRoundTripNanos.getAsLong() / 3)));
-    }
     long spacingNanos = meanRoundTripNanos.getAsLong() / FLUSHES_PER_ROUND_TRIP;
-    long deadlineNanos = Math.max(Tuning.FLUSH_DEADLINE.getNanos(MIN_DEADLINE_NANOS), Math.min(MAX_DEADLINE_NANOS, spacingNanos));
+    long deadlineNanos = Math.max(MIN_DEADLINE_NANOS, Math.min(MAX_DEADLINE_NANOS, spacingNanos));
     return undelayedFlushCount > 0
         ? 0
         : Math.min(inFlightRecordCount * DELAY_PER_RECORD_NANOS, deadlineNanos);
@@ -172,7 +158,7 @@ final class FlushTrigger {
     long nowNanos = loop.getNanoTime();
     long idleNanos = nowNanos - lastAppendNanos.get();
     boolean isIneffective =
-        idleNanos > Math.max(MIN_WAIT_NANOS, (nowNanos - lastFlushNanos) / 2);
+        idleNanos > Math.max(DELAY_PER_RECORD_NANOS, (nowNanos - lastFlushNanos) / 2);
     ineffectiveWaitCount = isIneffective ? ineffectiveWaitCount + 1 : 0;
     if (ineffectiveWaitCount == CLOSED_LOOP_WAIT_COUNT) {
       ineffectiveWaitCount = 0;
@@ -184,7 +170,8 @@ final class FlushTrigger {
     cancelDeadline();
     delayNanos = computeDelayNanos();
     long remainingNanos = delayNanos - (loop.getNanoTime() - lastFlushNanos);
-    if (remainingNanos <= MIN_WAIT_NANOS) {
+    // Such a short wait saves less than its timer costs.
+    if (remainingNanos <= DELAY_PER_RECORD_NANOS) {
       endDelay();
     } else {
       deadlineTimer = loop.schedule(remainingNanos, deadlineTask);
