@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * once, runs the due timers and the queued tasks for a bounded time, and flushes. That time is
  * charged to {@link SchedulingGroup#APPEND}, and the other groups then run their share of it, so a
  * long iteration does not starve them (journal/iteration-shares.md). If no message or task is left
- * over, one slice runs in any case.
+ * over, one slice runs in any case. A second flush sends the messages of the slices.
  */
 class IoLoop implements EventLoop {
   static final long TASK_SLICE_NANOS = 500_000;
@@ -241,10 +241,12 @@ class IoLoop implements EventLoop {
         mayHaveWork = !isStopped && flushConnections();
         long busyNanos = excludePause(hasPolled ? System.nanoTime() - startNanos : 0);
         if (pendingSlice != null) {
-          mayHaveWork = true;
           if (!taskScheduler.chargeBacklog(busyNanos) || !hasBacklog) {
             runSlices();
           }
+          // A poll before this flush would end deferred reads early, and its frames would cause
+          // further pushes, commits and acknowledgements (journal/cost-per-record.md).
+          mayHaveWork |= (!isStopped && flushConnections()) || pendingSlice != null;
         }
         monitor.endIteration();
       }
