@@ -6,6 +6,7 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Tuning;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.TaskScheduler;
 import java.lang.management.ManagementFactory;
@@ -246,7 +247,7 @@ class IoLoop implements EventLoop {
           }
           // A poll before this flush would end deferred reads early, and its frames would cause
           // further pushes, commits and acknowledgements (journal/cost-per-record.md).
-          mayHaveWork |= (!isStopped && flushConnections()) || pendingSlice != null;
+          mayHaveWork |= Tuning.POLL_AFTER_SLICE.getNanos() > 0 || (!isStopped && flushConnections()) || pendingSlice != null;
         }
         monitor.endIteration();
       }

@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.append;
 
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Tuning;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -123,7 +124,7 @@ final class FlushTrigger {
     }
     if (computeDelayNanos() < delayNanos) {
       startDelay();
-    } else if (inFlightRecordCount == 0) {
+    } else if (inFlightRecordCount == 0 && Tuning.READ_SPARE_ACK.getNanos() == 0) {
       // The acknowledgements beyond the quorum need no wake-up of their own.
       loop.deferSocketReads(lastFlushNanos + delayNanos);
     }
@@ -151,8 +152,8 @@ final class FlushTrigger {
   private long computeDelayNanos() {
     long spacingNanos = meanRoundTripNanos.getAsLong() / FLUSHES_PER_ROUND_TRIP;
     long deadlineNanos = Math.max(MIN_DEADLINE_NANOS, Math.min(MAX_DEADLINE_NANOS, spacingNanos));
-    if (waits.isOpenLoop() && (isRequested || inFlightRecordCount > 0)) {
-      return Math.min(MAX_DEADLINE_NANOS, (long) (OPEN_LOOP_FACTOR * deadlineNanos));
+    if (Tuning.OLD_FLUSH_RULE.getNanos() == 0 && waits.isOpenLoop() && (isRequested || inFlightRecordCount > 0)) {
+      return Math.min(MAX_DEADLINE_NANOS, Tuning.FLUSH_DEADLINE.getNanos((long) (OPEN_LOOP_FACTOR * deadlineNanos)));
     }
     return waits.isClosedLoop()
         ? 0
