@@ -6,7 +6,6 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.puffinwal.runtime.EventLoop;
-import io.puffinwal.runtime.Tuning;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.TaskScheduler;
 import java.lang.management.ManagementFactory;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * once, runs the due timers and the queued tasks for a bounded time, and flushes. That time is
  * charged to {@link SchedulingGroup#APPEND}, and the other groups then run their share of it, so a
  * long iteration does not starve them (journal/iteration-shares.md). If no message or task is left
- * over, one slice runs in any case. A second flush sends the messages of the slices.
+ * over, one slice runs in any case.
  */
 class IoLoop implements EventLoop {
   static final long TASK_SLICE_NANOS = 500_000;
@@ -242,12 +241,10 @@ class IoLoop implements EventLoop {
         mayHaveWork = !isStopped && flushConnections();
         long busyNanos = excludePause(hasPolled ? System.nanoTime() - startNanos : 0);
         if (pendingSlice != null) {
+          mayHaveWork = true;
           if (!taskScheduler.chargeBacklog(busyNanos) || !hasBacklog) {
             runSlices();
           }
-          // A poll before this flush would end deferred reads early, and its frames would cause
-          // further pushes, commits and acknowledgements (journal/cost-per-record.md).
-          mayHaveWork |= Tuning.POLL_AFTER_SLICE.getNanos() > 0 || (!isStopped && flushConnections()) || pendingSlice != null;
         }
         monitor.endIteration();
       }

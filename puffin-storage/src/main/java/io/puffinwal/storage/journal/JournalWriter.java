@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.VarIntBuffer;
 import io.puffinwal.runtime.EventLoop;
-import io.puffinwal.runtime.Tuning;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.ArrayList;
@@ -156,12 +155,12 @@ public final class JournalWriter {
     if (nextCommitNanos - nowNanos > 0 && batchBytes < FULL_BATCH_BYTES) {
       delayTimer = loop.schedule(nextCommitNanos - nowNanos, this::endDelay);
     } else {
-      long intervalNanos = (writeCount - committedWriteCount) * Tuning.INTERVAL_PER_WRITE.getNanos(INTERVAL_PER_WRITE_NANOS);
+      long intervalNanos = (writeCount - committedWriteCount) * INTERVAL_PER_WRITE_NANOS;
       // Unread frames cannot fill a batch, so the time that they take is predicted.
       long fillNanos =
           (long) ((double) (nowNanos - lastCommitStartNanos) * FULL_BATCH_BYTES / batchBytes);
       nextCommitNanos =
-          nowNanos + Math.clamp(Math.min(intervalNanos, fillNanos), 0, Tuning.MAX_COMMIT_INTERVAL.getNanos(MAX_INTERVAL_NANOS));
+          nowNanos + Math.clamp(Math.min(intervalNanos, fillNanos), 0, MAX_INTERVAL_NANOS);
       committedWriteCount = writeCount;
       loop.deferSocketReads(nextCommitNanos);
       writeBatch(nowNanos);

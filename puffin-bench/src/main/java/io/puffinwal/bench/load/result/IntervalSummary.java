@@ -20,7 +20,6 @@ public record IntervalSummary(
     int startSecond,
     int endSecond,
     Percentiles latencyMs,
-    Percentiles deliveryMs,
     double worstWindowP99Ms,
     Map<String, Double> stagesMs,
     @Nullable String slowestStage) {
@@ -47,7 +46,6 @@ public record IntervalSummary(
         startSecond,
         endSecond,
         measurements.getPercentiles(measurements.selectMainLatency()),
-        measurements.getPercentiles(Latency.DELIVERY),
         WorstWindow.findWorstWindow(results, startSecond, endSecond).p99(),
         stages,
         slowestStage);

@@ -1,7 +1,6 @@
 package io.puffinwal.client.internal.append;
 
 import io.puffinwal.runtime.EventLoop;
-import io.puffinwal.runtime.Tuning;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -10,9 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when one event loop sends its accepted appends: at once while little is in flight, and
  * otherwise when the acknowledgement of the earlier flushes arrives. A deadline bounds that wait,
- * so a long round trip has a few evenly spaced flushes in flight. A steady stream of appends
- * always waits for the deadline, because a short round trip would otherwise only buy more frames.
- * The alternatives are in journal/cost-per-record.md and journal/flush-trigger.md.
+ * so a long round trip has a few evenly spaced flushes in flight. The alternatives are in
+ * journal/flush-trigger.md and journal/delay-estimator.md.
  *
  * <p>Only the methods that say so are thread-safe.
  */
@@ -27,8 +25,11 @@ final class FlushTrigger {
   private static final long MIN_DEADLINE_NANOS = 700_000;
   private static final long MAX_DEADLINE_NANOS = 2_000_000;
 
-  /** A steady stream waits this much longer, because its throughput does not depend on the wait. */
-  private static final double OPEN_LOOP_FACTOR = 1.5;
+  /**
+   * Callers that wait for their own appends add nothing late in a wait. After this many such waits
+   * in a row, waits are skipped for 64 times as many flushes.
+   */
+  private static final int CLOSED_LOOP_WAIT_COUNT = 8;
 
   /** Keeps many logs with small windows from flushing once per record. */
   private static final long MAX_UNDELAYED_WINDOW_COUNT = 16;
@@ -38,7 +39,6 @@ final class FlushTrigger {
   private final Runnable flush;
   private final Runnable flushTask = this::runFlush;
   private final Runnable deadlineTask = this::endDelay;
-  private final WaitClassifier waits = new WaitClassifier();
   private final AtomicBoolean isTaskQueued = new AtomicBoolean();
 
   // A requester sets the first and then reads the second. The loop does the reverse.
@@ -47,6 +47,8 @@ final class FlushTrigger {
 
   private final AtomicLong lastAppendNanos = new AtomicLong();
   private volatile int inFlightRecordCount;
+  private int ineffectiveWaitCount;
+  private int undelayedFlushCount;
   private EventLoop.@Nullable Timer deadlineTimer;
   private long delayNanos;
   private long lastFlushNanos;
@@ -119,14 +121,8 @@ final class FlushTrigger {
   /** Counts sent records whose acknowledgement has arrived or is no longer expected. */
   void recordSettled(int recordCount) {
     addInFlightRecords(-recordCount);
-    if (deadlineTimer == null) {
-      return;
-    }
-    if (computeDelayNanos() < delayNanos) {
+    if (deadlineTimer != null && computeDelayNanos() < delayNanos) {
       startDelay();
-    } else if (inFlightRecordCount == 0 && Tuning.READ_SPARE_ACK.getNanos() == 0) {
-      // The acknowledgements beyond the quorum need no wake-up of their own.
-      loop.deferSocketReads(lastFlushNanos + delayNanos);
     }
   }
 
@@ -143,7 +139,7 @@ final class FlushTrigger {
     flush.run();
     if (hasSentRecords) {
       hasSentRecords = false;
-      waits.recordFlush();
+      undelayedFlushCount = Math.max(0, undelayedFlushCount - 1);
       lastFlushNanos = loop.getNanoTime();
     }
     startDelay();
@@ -152,19 +148,22 @@ final class FlushTrigger {
   private long computeDelayNanos() {
     long spacingNanos = meanRoundTripNanos.getAsLong() / FLUSHES_PER_ROUND_TRIP;
     long deadlineNanos = Math.max(MIN_DEADLINE_NANOS, Math.min(MAX_DEADLINE_NANOS, spacingNanos));
-    if (Tuning.OLD_FLUSH_RULE.getNanos() == 0 && waits.isOpenLoop() && (isRequested || inFlightRecordCount > 0)) {
-      return Math.min(MAX_DEADLINE_NANOS, Tuning.FLUSH_DEADLINE.getNanos((long) (OPEN_LOOP_FACTOR * deadlineNanos)));
-    }
-    return waits.isClosedLoop()
+    return undelayedFlushCount > 0
         ? 0
         : Math.min(inFlightRecordCount * DELAY_PER_RECORD_NANOS, deadlineNanos);
   }
 
   /** Judges a wait that has delayed records, before any callback causes further appends. */
-  private boolean isWaitEffective() {
+  private void detectClosedLoop() {
     long nowNanos = loop.getNanoTime();
     long idleNanos = nowNanos - lastAppendNanos.get();
-    return idleNanos <= Math.max(DELAY_PER_RECORD_NANOS, (nowNanos - lastFlushNanos) / 2);
+    boolean isIneffective =
+        idleNanos > Math.max(DELAY_PER_RECORD_NANOS, (nowNanos - lastFlushNanos) / 2);
+    ineffectiveWaitCount = isIneffective ? ineffectiveWaitCount + 1 : 0;
+    if (ineffectiveWaitCount == CLOSED_LOOP_WAIT_COUNT) {
+      ineffectiveWaitCount = 0;
+      undelayedFlushCount = 64 * CLOSED_LOOP_WAIT_COUNT;
+    }
   }
 
   private void startDelay() {
@@ -183,10 +182,8 @@ final class FlushTrigger {
     deadlineTimer = null;
     isDelaying = false;
     if (isRequested) {
-      waits.recordWait(isWaitEffective());
+      detectClosedLoop();
       requestImmediateFlush();
-    } else {
-      waits.recordEmptyWait();
     }
   }
 
