@@ -21,6 +21,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses PEM files. Text around the blocks and blocks of other types are skipped, so one file may
@@ -61,8 +62,15 @@ final class PemFiles {
     }
   }
 
-  /** Reads the private key, and selects the one of {@code certificates} that it signs for. */
-  static CertifiedKey readPrivateKey(TlsSettings settings, List<X509Certificate> certificates) {
+  /**
+   * Reads the private key, and selects the one of {@code certificates} that it signs for.
+   *
+   * @param verifiedKey an earlier result, for which the costly signature is not repeated
+   */
+  static CertifiedKey readPrivateKey(
+      TlsSettings settings,
+      List<X509Certificate> certificates,
+      @Nullable CertifiedKey verifiedKey) {
     Path file = settings.privateKeyFile();
     List<MatchResult> blocks = readBlocks(file, KEY_LABELS);
     if (blocks.isEmpty()) {
@@ -79,7 +87,12 @@ final class PemFiles {
                     certificates.get(0).getPublicKey().getAlgorithm()));
     for (X509Certificate certificate : certificates) {
       try {
-        return new CertifiedKey(certificate, decodeKey(blocks.get(0), certificate.getPublicKey()));
+        var key =
+            new CertifiedKey(certificate, decodeKey(blocks.get(0), certificate.getPublicKey()));
+        if (!key.equals(verifiedKey)) {
+          verifyKeyPair(key.privateKey(), certificate.getPublicKey());
+        }
+        return key;
       } catch (GeneralSecurityException | IllegalArgumentException e) {
         mismatch.addSuppressed(e);
       }
@@ -91,18 +104,21 @@ final class PemFiles {
       throws GeneralSecurityException {
     byte[] encoded = decodeBlock(block);
     byte[] pkcs8 = block.group(1).equals(PKCS8_LABEL) ? encoded : wrapInPkcs8(encoded, publicKey);
-    String algorithm = publicKey.getAlgorithm();
-    PrivateKey key =
-        KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(pkcs8));
+    return KeyFactory.getInstance(publicKey.getAlgorithm())
+        .generatePrivate(new PKCS8EncodedKeySpec(pkcs8));
+  }
+
+  private static void verifyKeyPair(PrivateKey privateKey, PublicKey publicKey)
+      throws GeneralSecurityException {
     Signature signature =
-        Signature.getInstance(algorithm.equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
-    signature.initSign(key);
+        Signature.getInstance(
+            publicKey.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+    signature.initSign(privateKey);
     byte[] proof = signature.sign();
     signature.initVerify(publicKey);
     if (!signature.verify(proof)) {
       throw new GeneralSecurityException("signature mismatch");
     }
-    return key;
   }
 
   /**

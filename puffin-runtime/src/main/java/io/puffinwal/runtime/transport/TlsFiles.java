@@ -75,7 +75,7 @@ public final class TlsFiles {
   /** Reads the files, which may block, and applies them if they are usable and have changed. */
   public synchronized void reloadFiles() {
     try {
-      TlsMaterial candidate = TlsMaterial.load(settings);
+      TlsMaterial candidate = material.reloadFiles(settings);
       if (!candidate.equals(material)) {
         validateMaterial(validator, candidate);
         material = candidate;

@@ -18,6 +18,7 @@ import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /** The validated contents of the files of {@link TlsSettings}. Immutable. */
 public record TlsMaterial(
@@ -35,9 +36,19 @@ public record TlsMaterial(
    *     or every trusted certificate is outside its validity period
    */
   public static TlsMaterial load(TlsSettings settings) {
+    return load(settings, null);
+  }
+
+  /** Like {@link #load}, but faster if the files still hold this key and certificate. */
+  TlsMaterial reloadFiles(TlsSettings settings) {
+    return load(settings, new PemFiles.CertifiedKey(getCertificate(), privateKey));
+  }
+
+  private static TlsMaterial load(
+      TlsSettings settings, PemFiles.@Nullable CertifiedKey verifiedKey) {
     Instant now = Instant.now();
     List<X509Certificate> certificates = readValidFirst(settings.certificateFile(), now);
-    PemFiles.CertifiedKey key = PemFiles.readPrivateKey(settings, certificates);
+    PemFiles.CertifiedKey key = PemFiles.readPrivateKey(settings, certificates, verifiedKey);
     requireClientUsage(settings.certificateFile(), key.certificate());
     List<X509Certificate> trusted = readValidFirst(settings.trustedCertificatesFile(), now);
     requireValid(settings.trustedCertificatesFile(), trusted.get(0), now);
