@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when one event loop sends its accepted appends: at once while little is in flight, and
  * otherwise when the acknowledgement of the earlier flushes arrives. A deadline bounds that wait,
- * so a long round trip has a few evenly spaced flushes in flight. The alternatives are in
- * journal/flush-trigger.md and journal/delay-estimator.md.
+ * so a long round trip has a few evenly spaced flushes in flight. A steady stream of appends always
+ * waits for a deadline, because a short round trip would otherwise only cause more frames. The
+ * alternatives are in journal/flush-spacing.md, journal/flush-trigger.md and
+ * journal/delay-estimator.md.
  *
  * <p>Only the methods that say so are thread-safe.
  */
@@ -24,6 +26,9 @@ final class FlushTrigger {
   // The range of the deadline while many records are in flight.
   private static final long MIN_DEADLINE_NANOS = 700_000;
   private static final long MAX_DEADLINE_NANOS = 2_000_000;
+
+  /** A steady stream's deadline is longer, because its throughput does not depend on the wait. */
+  private static final double OPEN_LOOP_DEADLINE_FACTOR = 1.5;
 
   /**
    * Callers that wait for their own appends add nothing late in a wait. After this many such waits
@@ -39,6 +44,7 @@ final class FlushTrigger {
   private final Runnable flush;
   private final Runnable flushTask = this::runFlush;
   private final Runnable deadlineTask = this::endDelay;
+  private final OpenLoopDetector openLoop;
   private final AtomicBoolean isTaskQueued = new AtomicBoolean();
 
   // A requester sets the first and then reads the second. The loop does the reverse.
@@ -60,6 +66,7 @@ final class FlushTrigger {
     this.flush = flush;
     lastFlushNanos = loop.getNanoTime();
     lastAppendNanos.set(lastFlushNanos);
+    openLoop = new OpenLoopDetector(lastFlushNanos);
   }
 
   /** Like {@link #requestFlush}, for an append that was just accepted. Thread-safe. */
@@ -121,6 +128,7 @@ final class FlushTrigger {
   /** Counts sent records whose acknowledgement has arrived or is no longer expected. */
   void recordSettled(int recordCount) {
     addInFlightRecords(-recordCount);
+    openLoop.recordCommit(recordCount, loop.getNanoTime(), lastAppendNanos.get());
     if (deadlineTimer != null && computeDelayNanos() < delayNanos) {
       startDelay();
     }
@@ -148,6 +156,9 @@ final class FlushTrigger {
   private long computeDelayNanos() {
     long spacingNanos = meanRoundTripNanos.getAsLong() / FLUSHES_PER_ROUND_TRIP;
     long deadlineNanos = Math.max(MIN_DEADLINE_NANOS, Math.min(MAX_DEADLINE_NANOS, spacingNanos));
+    if (openLoop.isOpenLoop() && (isRequested || inFlightRecordCount > 0)) {
+      return Math.min(MAX_DEADLINE_NANOS, (long) (OPEN_LOOP_DEADLINE_FACTOR * deadlineNanos));
+    }
     return undelayedFlushCount > 0
         ? 0
         : Math.min(inFlightRecordCount * DELAY_PER_RECORD_NANOS, deadlineNanos);

@@ -76,9 +76,47 @@ final class FlushTriggerTest {
     assertThat(flushMicros).containsExactly(0L, expectedMicros);
   }
 
+  @Test
+  void stopsSpacingFlushesWhenCallersStartToWaitForTheirAppends() {
+    while (loop.getNanoTime() < 1_000_000_000L) {
+      appendRecords(1, 50);
+    }
+    isClosedLoop = true;
+    flushMicros.clear();
+
+    appendRecords(16, 450_000);
+
+    // A round trip and the caller's reaction take 450 us.
+    assertThat(flushMicros).hasSizeGreaterThan(990);
+  }
+
+  @Test
+  void flushesOnEachAcknowledgementAboveFiftyThousandRecordsPerSecond() {
+    while (loop.getNanoTime() < 1_000_000_000L) {
+      appendRecords(5, 50);
+    }
+
+    assertThat(flushMicros).hasSizeGreaterThan(2400);
+  }
+
+  @Test
+  void flushesSparseAppendsAtOnceAfterASteadyStream() {
+    while (loop.getNanoTime() < 1_000_000_000L) {
+      appendRecords(1, 50);
+    }
+    appendRecords(1, 5000);
+    flushMicros.clear();
+    long startMicros = loop.getNanoTime() / 1000;
+
+    appendRecords(1, 600);
+    appendRecords(1, 600);
+
+    assertThat(flushMicros).containsExactly(startMicros, startMicros + 600);
+  }
+
   @ParameterizedTest
-  @CsvSource({"1500, 700", "3000, 1000", "4500, 1500", "40000, 2000"})
-  void spacesFlushesByAThirdOfTheRoundTripWithinTheDeadlinesRange(
+  @CsvSource({"400, 1050", "1500, 1050", "3000, 1500", "4500, 2000", "40000, 2000"})
+  void spacesFlushesOfASteadyStreamByHalfTheRoundTripWithinTheDeadlinesRange(
       long newRoundTripMicros, long expectedIntervalMicros) {
     roundTripMicros = newRoundTripMicros;
     while (loop.getNanoTime() < 2_000_000_000L) {
