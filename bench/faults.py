@@ -21,7 +21,7 @@ import connections
 SIGNALS = {"pause": signal.SIGSTOP, "kill": signal.SIGKILL, "stop": signal.SIGTERM}
 IO_KINDS = ("slow-disk", "slow-node", "slow-path", "narrow-path")
 KINDS = (*SIGNALS, *IO_KINDS, "starve", "add", "replace", "storm", "external")
-SLOW_DISK_SETTINGS = "50000 0 0 0"
+SLOW_DISK_SETTINGS = "50000 0 0 0 0"
 SECONDS_PATTERN = r"\d+(?:\.\d+)?"
 # Only a script that sees all nodes can select one by its state.
 DYNAMIC_TARGET_PATTERN = r"busiest-[abc]|controller"
@@ -157,7 +157,7 @@ def plan_io_fault(fault: Fault, processes: Processes, start_time: float) -> dict
     if not paths:
         return {}
     busiest_pid, port = max(paths, key=lambda path: path_bytes[path])
-    settings = f"0 {port} 0 20000000" if fault.kind == "narrow-path" else f"0 {port} 15000 0"
+    settings = f"0 {port} 0 20000000 0" if fault.kind == "narrow-path" else f"0 {port} 15000 0 0"
     return dict.fromkeys(pids if fault.kind == "slow-node" else [busiest_pid], settings)
 
 

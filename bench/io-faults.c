@@ -1,10 +1,11 @@
 // An LD_PRELOAD library that slows one process's disk, or its connections to one port. The fault
-// lasts while the file $IO_FAULT_DIRECTORY/PID holds four integers:
+// lasts while the file $IO_FAULT_DIRECTORY/PID holds five integers:
 //
 //   DISK_DELAY_MICROS  added to every O_DSYNC write, fsync and fdatasync
 //   PORT               selects the TCP connections to this port for the next two
 //   SEND_DELAY_MICROS  added to the bytes that the process sends, without blocking it
 //   BYTES_PER_SECOND   the limit of each connection, or 0
+//   DISK_BYTES_PER_SECOND  the limit of all O_DSYNC writes together, or 0
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <dlfcn.h>
@@ -43,6 +44,8 @@ static struct {
 } connections[MAX_DESCRIPTOR_COUNT];
 
 static atomic_uint disk_delay_micros, fault_port, send_delay_micros, bytes_per_second;
+static atomic_uint disk_bytes_per_second;
+static atomic_llong disk_idle_nanos;  // When the disk will have finished its accepted writes.
 static pthread_mutex_t queue_mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_cond_t queue_condition = PTHREAD_COND_INITIALIZER;
 static struct chunk *first_chunk, **last_link = &first_chunk;
@@ -58,16 +61,18 @@ static void *reload_fault(void *unused) {
   char path[PATH_MAX];
   snprintf(path, sizeof path, "%s/%d", getenv("IO_FAULT_DIRECTORY"), getpid());
   for (;; usleep(RELOAD_INTERVAL_MICROS)) {
-    unsigned values[4] = {0};
+    unsigned values[5] = {0};
     FILE *file = fopen(path, "re");
     if (file) {
-      if (fscanf(file, "%u %u %u %u", values, values + 1, values + 2, values + 3) != 4) values[1] = 0;
+      int count = fscanf(file, "%u %u %u %u %u", values, values + 1, values + 2, values + 3, values + 4);
+      if (count != 5) values[1] = values[4] = 0;
       fclose(file);
     }
     disk_delay_micros = values[0];
     fault_port = values[1];
     send_delay_micros = values[2];
     bytes_per_second = values[3];
+    disk_bytes_per_second = values[4];
   }
   return unused;
 }
@@ -119,9 +124,14 @@ static int prepare_send(int descriptor) {
   return (is_selected && send_delay_micros) || connections[descriptor].chunk_count;
 }
 
-static ssize_t queue_buffers(int descriptor, const struct iovec *buffers, int buffer_count) {
+static size_t count_bytes(const struct iovec *buffers, int buffer_count) {
   size_t byte_count = 0;
   for (int index = 0; index < buffer_count; index++) byte_count += buffers[index].iov_len;
+  return byte_count;
+}
+
+static ssize_t queue_buffers(int descriptor, const struct iovec *buffers, int buffer_count) {
+  size_t byte_count = count_bytes(buffers, buffer_count);
   struct chunk *chunk = malloc(sizeof *chunk + byte_count);
   *chunk = (struct chunk){.descriptor = descriptor, .generation = connections[descriptor].generation};
   for (int index = 0; index < buffer_count; index++) {
@@ -140,8 +150,18 @@ static ssize_t queue_buffers(int descriptor, const struct iovec *buffers, int bu
   return byte_count;
 }
 
-static void delay_disk_write(int descriptor) {
-  if (disk_delay_micros && (fcntl(descriptor, F_GETFL) & O_DSYNC)) usleep(disk_delay_micros);
+static void delay_disk_write(int descriptor, size_t byte_count) {
+  unsigned limit = disk_bytes_per_second;
+  if (!(disk_delay_micros || limit) || !(fcntl(descriptor, F_GETFL) & O_DSYNC)) return;
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  long long now_nanos = time.tv_sec * 1000000000LL + time.tv_nsec, idle_nanos = disk_idle_nanos, due_nanos;
+  do {
+    due_nanos = (idle_nanos > now_nanos ? idle_nanos : now_nanos) + (limit ? byte_count * 1000000000LL / limit : 0);
+  } while (!atomic_compare_exchange_weak(&disk_idle_nanos, &idle_nanos, due_nanos));
+  due_nanos += 1000LL * disk_delay_micros;
+  time = (struct timespec){due_nanos / 1000000000, due_nanos % 1000000000};
+  while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL) == EINTR) {}
 }
 
 int connect(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t length) {
@@ -172,13 +192,13 @@ int fdatasync(int descriptor) {
 }
 
 ssize_t pwrite64(int descriptor, const void *buffer, size_t byte_count, off64_t offset) {
-  delay_disk_write(descriptor);
+  delay_disk_write(descriptor, byte_count);
   return CALL_ORIGINAL(pwrite64, descriptor, buffer, byte_count, offset);
 }
 
 ssize_t writev(int descriptor, const struct iovec *buffers, int buffer_count) {
   if (prepare_send(descriptor)) return queue_buffers(descriptor, buffers, buffer_count);
-  delay_disk_write(descriptor);
+  delay_disk_write(descriptor, count_bytes(buffers, buffer_count));
   return CALL_ORIGINAL(writev, descriptor, buffers, buffer_count);
 }
 

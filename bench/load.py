@@ -30,6 +30,7 @@ def parse_options(arguments: list[str]) -> tuple[argparse.Namespace, list[str]]:
     add_flag("--result-directory", type=Path, help="keeps the result files and the servers' logs")
     add_flag("--measure-recovery", action="store_true",
              help="polls the nodes' metrics to time their substitution and their return")
+    add_flag("--require-all-appends", action="store_true", help="fails if an append does")
     add_flag("--writer-heap-interval", type=int, metavar="SECONDS",
              help="prints the writers' live heap, which pauses them")
     options, run_flags = parser.parse_known_args(arguments)
@@ -124,6 +125,8 @@ def run_benchmark(options: argparse.Namespace, run_flags: list[str], directory: 
     if any(fault.kind == "storm" for fault in options.fault):
         log_text = "".join(path.read_text() for path in result_directory.glob("*.log"))
         print("markedDown:", *sorted(re.findall(r"Node (\w+) is DOWN", log_text)))
+    if options.require_all_appends and result["failedCount"]:
+        sys.exit(f"error: {result['failedCount']} appends were refused or failed")
     if unfinished_faults:
         sys.exit(f"error: these faults failed or outlasted the load: {unfinished_faults}")
     if options.system == "puffin" and (
