@@ -57,6 +57,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private TrafficClass trafficClass = TrafficClass.APPEND;
   private int receivedFrameCount;
   private int meanFrameBytes;
+  private int maxReadBytes = Integer.MAX_VALUE;
   private boolean isEstablished;
   private boolean isReadEnabled = true;
   private boolean hasYielded;
@@ -260,6 +261,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (channel != null && isEstablished && !isClosed) {
       channel.config().setAutoRead(isEnabled && !hasYielded);
     }
+  }
+
+  @Override
+  public void setMaxReadBytes(int byteCount) {
+    maxReadBytes = byteCount;
+  }
+
+  int getMaxReadBytes() {
+    return maxReadBytes;
   }
 
   /** See {@link FlushScheduler#recordControlRead}. */

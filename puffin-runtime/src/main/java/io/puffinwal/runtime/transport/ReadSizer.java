@@ -54,9 +54,11 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
           long byteCount = connection.estimateFrameBytes(CONTROL_FRAMES_PER_READ);
           return (int) Math.min(MAX_READ_BYTES, Math.max(MIN_CONTROL_READ_BYTES, byteCount));
         }
-        return connection.isBulk()
-            ? Math.max(MIN_READ_BYTES, flushScheduler.getBulkReadBudgetBytes())
-            : Math.min(MAX_READ_BYTES, 2 * peakReadBytes);
+        int byteCount =
+            connection.isBulk()
+                ? flushScheduler.getBulkReadBudgetBytes()
+                : Math.min(MAX_READ_BYTES, 2 * peakReadBytes);
+        return Math.max(MIN_READ_BYTES, Math.min(byteCount, connection.getMaxReadBytes()));
       }
 
       @Override

@@ -128,6 +128,12 @@ public final class NodeCollector {
                       ConsumerRegistration::isExpired,
                       Boolean::logicalOr)),
           isExpired -> isExpired ? 1 : 0);
+      builder.addCounters(
+          "principal_appended_bytes",
+          "Bytes that the principal's appends have added to the journal",
+          "principal",
+          gauges.appendedBytesByPrincipal(),
+          byteCount -> byteCount);
       collectQuotas(builder, gauges.usageByQuotaPrefix());
       collectRepair(builder, gauges.repair());
       collectCluster(builder, gauges);

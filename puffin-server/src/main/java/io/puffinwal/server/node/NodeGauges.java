@@ -32,6 +32,7 @@ public record NodeGauges(
     long journalBacklogBytes,
     int refusedLogCount,
     Map<String, QuotaUsage> usageByQuotaPrefix,
+    Map<String, Long> appendedBytesByPrincipal,
     Map<String, HeldSpace> heldSpaceByConsumer) {
   /**
    * Counts the partitions that lack a majority of voters. Where {@code localNodeId} votes, its

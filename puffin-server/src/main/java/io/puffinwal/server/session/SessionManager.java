@@ -23,7 +23,6 @@ import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,13 +32,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts connections, verifies their handshake, applies backpressure and announces new states. */
+/** Accepts connections, verifies their handshake and announces new states. */
 public final class SessionManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionManager.class);
   private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofSeconds(10);
@@ -55,16 +53,14 @@ public final class SessionManager {
   private final ClusterStateStore cluster;
   private final Dispatcher dispatcher;
   private final SessionBudget budget;
-  private final Predicate<TrafficClass> isOverloaded;
+  private final FlowControl flowControl;
   private final Set<ServerSession> sessions = new LinkedHashSet<>();
-  private final ArrayDeque<ServerSession> pausedSessions = new ArrayDeque<>();
 
   private AccessPolicy accessPolicy;
   private Set<String> registeredNodeIds;
   private long lastSessionId;
   private int sessionFeatureLevel;
 
-  /** Creates a manager that stops reading a traffic class while {@code isOverloaded} holds. */
   public SessionManager(
       EventLoop loop,
       String nodeId,
@@ -72,14 +68,14 @@ public final class SessionManager {
       AccessPolicy accessPolicy,
       Dispatcher dispatcher,
       SessionBudget budget,
-      Predicate<TrafficClass> isOverloaded) {
+      FlowControl flowControl) {
     this.loop = loop;
     this.nodeId = nodeId;
     this.cluster = cluster;
     this.accessPolicy = accessPolicy;
     this.dispatcher = dispatcher;
     this.budget = budget;
-    this.isOverloaded = isOverloaded;
+    this.flowControl = flowControl;
     registeredNodeIds = cluster.getState().nodes().keySet();
 
     dispatcher.register(
@@ -200,30 +196,7 @@ public final class SessionManager {
     }
   }
 
-  private void pause(ServerSession session) {
-    session.setPaused(true);
-    if (pausedSessions.isEmpty()) {
-      loop.schedule(SessionBudget.POLL_INTERVAL.toNanos(), this::resumeSessions);
-    }
-    pausedSessions.add(session);
-  }
-
-  /** Resumes sessions in the order in which they were paused, so none of them starves. */
-  private void resumeSessions() {
-    for (int count = pausedSessions.size(); count > 0; count--) {
-      ServerSession session = pausedSessions.removeFirst();
-      if (!session.isClosed && session.mustPause()) {
-        pausedSessions.add(session);
-      } else {
-        session.setPaused(false);
-      }
-    }
-    if (!pausedSessions.isEmpty()) {
-      loop.schedule(SessionBudget.POLL_INTERVAL.toNanos(), this::resumeSessions);
-    }
-  }
-
-  private final class ServerSession implements Session, ConnectionListener {
+  private final class ServerSession implements Session, ConnectionListener, FlowControl.Source {
     private final long id = ++lastSessionId;
     private final SessionAccount account;
     private final SessionAudit audit;
@@ -231,6 +204,10 @@ public final class SessionManager {
     private final EventLoop.Timer silenceTimer;
     private final List<Runnable> closeListeners = new ArrayList<>();
     private Connection connection;
+
+    /** Null until the handshake. */
+    private FlowControl.@Nullable Gate gate;
+
     private AccessPolicy.Rights rights = (right, name) -> false;
     private TrafficClass trafficClass = TrafficClass.CONTROL;
     private int silentCheckCount;
@@ -270,19 +247,24 @@ public final class SessionManager {
       if (isClosed) {
         return;
       }
-      if (!isAccepted) {
+      if (gate == null) {
         handleHello(requestId, message);
-      } else if (message instanceof Ping) {
+      } else {
+        gate.startRequest();
+        handleRequest(requestId, message);
+        gate.finishRequest();
+      }
+      recordActivity();
+    }
+
+    private void handleRequest(long requestId, Message message) {
+      if (message instanceof Ping) {
         account.sendMessage(requestId, new StateNotice(cluster.getConfirmedState().getVersion()));
       } else {
         account.recordRequest();
         audit.startRequest(requestId, message);
         dispatcher.dispatch(this, requestId, message);
         audit.finishHandler();
-      }
-      recordActivity();
-      if (!isPaused && mustPause()) {
-        pause(this);
       }
     }
 
@@ -354,6 +336,7 @@ public final class SessionManager {
         if (trafficClass == TrafficClass.BULK) {
           connection = account.offloadSocket();
         }
+        gate = flowControl.openGate(getPrincipal(), trafficClass, this);
         sessions.add(this);
         connection.send(0, new Welcome(featureLevel, clusterId, nodeId));
         announceState();
@@ -394,7 +377,13 @@ public final class SessionManager {
       connection.abort();
     }
 
-    void setPaused(boolean isPaused) {
+    @Override
+    public void setMaxReadBytes(int byteCount) {
+      connection.setMaxReadBytes(byteCount);
+    }
+
+    @Override
+    public void setPaused(boolean isPaused) {
       this.isPaused = isPaused;
       account.setReadPaused(isPaused);
       connection.setReadEnabled(!isPaused);
@@ -447,9 +436,9 @@ public final class SessionManager {
       }
     }
 
-    boolean mustPause() {
-      return (!account.isWritable() && budget.isBufferMemoryLow())
-          || isOverloaded.test(trafficClass);
+    @Override
+    public boolean isBlocked() {
+      return !account.isWritable() && budget.isBufferMemoryLow();
     }
 
     @Override
@@ -457,6 +446,9 @@ public final class SessionManager {
       isClosed = true;
       silenceTimer.cancel();
       sessions.remove(this);
+      if (gate != null) {
+        gate.close();
+      }
       audit.abandonAllRequests();
       account.close();
       closeListeners.forEach(Runnable::run);

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * count sees garbage.
  */
 public final class SimulatedConnection implements Connection {
+  /** As in the transport. A read ends with the frame that reaches it. */
+  private static final int MAX_READ_BYTES = 512 << 10;
+
   private static final byte POISON = (byte) 0xdb;
 
   /** An encoded frame, or the end of the stream if {@code bytes} is null. */
@@ -45,6 +48,7 @@ public final class SimulatedConnection implements Connection {
   private long expiryNanos = Long.MAX_VALUE;
   private boolean isArrivalPending;
   private boolean isReadQueued;
+  private int maxReadBytes = MAX_READ_BYTES;
   private boolean isReadEnabled = true;
   private boolean isClosed;
   private boolean hasHandshake;
@@ -171,6 +175,11 @@ public final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public void setMaxReadBytes(int byteCount) {
+    maxReadBytes = Math.min(byteCount, MAX_READ_BYTES);
+  }
+
+  @Override
   public String getRemoteHost() {
     return peer.process.getHost().toString();
   }
@@ -180,7 +189,7 @@ public final class SimulatedConnection implements Connection {
     Host host = peer.process.getHost();
     return host.isStorageNode()
         ? TlsSettings.DEFAULT_NODE_PRINCIPAL_PREFIX + host.getNodeId()
-        : null;
+        : host.findClientPrincipal();
   }
 
   @Override
@@ -329,11 +338,12 @@ public final class SimulatedConnection implements Connection {
   }
 
   private void readFrames() {
-    // Frames that arrived together are delivered even if the first one disables reading.
+    // The frames of one read are delivered even if the first one disables reading.
     isReadQueued = false;
     boolean isReading = isReadEnabled;
     long nowNanos = scheduler.getNowNanos();
-    while (isReading && !isClosed && process.isRunning()) {
+    long remainingBytes = maxReadBytes;
+    while (isReading && remainingBytes > 0 && !isClosed && process.isRunning()) {
       Frame frame = inboundFrames.peek();
       if (frame == null || frame.arrivalNanos > nowNanos) {
         break;
@@ -343,6 +353,7 @@ public final class SimulatedConnection implements Connection {
         closeLocally("connection closed by the peer");
       } else {
         inboundBytes -= frame.bytes.length;
+        remainingBytes -= frame.bytes.length;
         deliverFrame(frame.bytes, true);
       }
     }

@@ -69,6 +69,7 @@ public final class MemoryDisk {
   private Map<String, byte[]> files = new TreeMap<>();
   private long minLatencyNanos = 50_000;
   private long maxLatencyNanos = 500_000;
+  private long bytesPerSecond = Long.MAX_VALUE;
   private long volumeBytes = 1L << 50;
   private @Nullable List<Runnable> stalledCompletions;
   private @Nullable List<Runnable> stalledReadResults;
@@ -96,6 +97,11 @@ public final class MemoryDisk {
   public void setLatency(Duration minimum, Duration maximum) {
     minLatencyNanos = minimum.toNanos();
     maxLatencyNanos = maximum.toNanos();
+  }
+
+  /** Limits the writes, which then share one queue. */
+  public void setBytesPerSecond(long newBytesPerSecond) {
+    bytesPerSecond = newBytesPerSecond;
   }
 
   /** Completes no asynchronous operation until {@link #resumeOperations}. */
@@ -332,6 +338,9 @@ public final class MemoryDisk {
     private final EventLoop loop;
     private final WriteTimer journalTimer;
 
+    /** When the disk will have transferred the writes that it has accepted. */
+    private long transferEndNanos;
+
     /** The files as this process left them. An array's identity stands for an inode. */
     private final Map<String, byte[]> openFiles = new TreeMap<>(files);
 
@@ -341,6 +350,7 @@ public final class MemoryDisk {
     Handle(EventLoop loop) {
       this.loop = loop;
       journalTimer = new WriteTimer(loop::getNanoTime);
+      transferEndNanos = loop.getNanoTime();
     }
 
     @Override
@@ -600,9 +610,22 @@ public final class MemoryDisk {
       if (isOpen()) {
         pendingOperations.add(operation);
         loop.schedule(
-            random.nextLong(minLatencyNanos, maxLatencyNanos + 1),
+            random.nextLong(minLatencyNanos, maxLatencyNanos + 1) + reserveTransfer(operation),
             () -> finishOperation(operation, completion));
       }
+    }
+
+    /** Returns the time until the bytes of {@code operation} will have been transferred. */
+    private long reserveTransfer(Operation operation) {
+      if (bytesPerSecond == Long.MAX_VALUE || !(operation instanceof Write write)) {
+        return 0;
+      }
+      long nowNanos = loop.getNanoTime();
+      long delayNanos =
+          Math.max(0, transferEndNanos - nowNanos)
+              + write.bytes.length * 1_000_000_000L / bytesPerSecond;
+      transferEndNanos = nowNanos + delayNanos;
+      return delayNanos;
     }
 
     private void finishOperation(Operation operation, Completion completion) {

@@ -1,0 +1,134 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
+
+/** Principals share disks that one of them saturates, without any quota. */
+@Tag("slow")
+class FairShareScenarioTest extends Scenario {
+  private static final int DISK_BYTES_PER_SECOND = 125_000_000;
+  private static final int PAYLOAD_BYTES = 64 << 10;
+
+  /** The largest frame takes 2.1 ms on the disk, and a write starts within 0.7 ms. */
+  private static final long MAX_ADDED_NANOS = 2_800_000;
+
+  private int logCount;
+
+  @BeforeEach
+  void startLimitedCluster() {
+    expectsProgress = false;
+    startCluster(createLargeSettings(1));
+    for (var node : cluster.listNodes()) {
+      node.setDiskLatency(Duration.ofNanos(700_000));
+      node.getDisk().setBytesPerSecond(DISK_BYTES_PER_SECOND);
+    }
+  }
+
+  @RepeatedTest(1)
+  void bulkLogsOfTheSamePrincipalDelayAppendsByOneFrame() {
+    assertIsolation(startFlood("ledger", 1, 4, 32));
+  }
+
+  @RepeatedTest(1)
+  void manySmallWindowsOfAnotherPrincipalDelayAppendsByOneFrame() {
+    assertIsolation(startFlood("analytics", 4, 16, 2));
+  }
+
+  @RepeatedTest(1)
+  void saturatingPrincipalsGetEqualSharesWhateverTheirConnections() {
+    Flood few = startFlood("analytics", 1, 6, 32);
+    Flood many = startFlood("archive", 6, 1, 32);
+    List.of(few, many).forEach(Flood::refillWindows);
+    runMillis(1200);
+    long fewStartBytes = few.sumCommittedBytes();
+    long manyStartBytes = many.sumCommittedBytes();
+
+    runMillis(1000);
+
+    assertThat(
+            List.of(
+                few.sumCommittedBytes() - fewStartBytes, many.sumCommittedBytes() - manyStartBytes))
+        .allMatch(byteCount -> byteCount > 0.45 * DISK_BYTES_PER_SECOND);
+    assertThat(getVoter(ZONE_A).getGauges().appendedBytesByPrincipal())
+        .containsOnlyKeys("analytics", "archive");
+  }
+
+  private void assertIsolation(Flood flood) {
+    SimulatedWriter ledger = waitForValue(startClientAs("ledger").openWriter(log, 0));
+    long normalNanos = measureP99Nanos(ledger);
+    flood.refillWindows();
+    long startNanos = scheduler.getNowNanos();
+
+    long floodedNanos = measureP99Nanos(ledger);
+
+    double seconds = (scheduler.getNowNanos() - startNanos) / 1e9;
+    assertThat(floodedNanos).isLessThan(normalNanos + MAX_ADDED_NANOS);
+    assertThat(flood.sumCommittedBytes() / seconds).isGreaterThan(0.5 * DISK_BYTES_PER_SECOND);
+  }
+
+  private long measureP99Nanos(SimulatedWriter writer) {
+    List<Long> latencies = new ArrayList<>();
+    for (int count = 0; count < 200; count++) {
+      scheduler.runFor(Duration.ofNanos(scheduler.getRandom().nextLong(2_000_000)));
+      latencies.add(measureDuration(() -> commitRecords(writer, 1)).toNanos());
+    }
+    return latencies.stream().sorted().toList().get(197);
+  }
+
+  private SimulatedClient startClientAs(String principal) {
+    Host host = new Host(principal + "@client" + cluster.listClients().size(), ZONE_A, false);
+    return cluster.startClientOnHost(host, _ -> {});
+  }
+
+  private Flood startFlood(String principal, int clientCount, int logsPerClient, int windowCount) {
+    List<SimulatedWriter> writers = new ArrayList<>();
+    for (int count = 0; count < clientCount; count++) {
+      writers.addAll(
+          openAll(
+              startClientAs(principal),
+              IntStream.range(0, logsPerClient)
+                  .mapToObj(_ -> cluster.getOracle().getLog("flood" + logCount++))
+                  .toList()));
+    }
+    return new Flood(writers, windowCount);
+  }
+
+  /** Keeps {@code windowCount} appends pending in each log, and truncates what has committed. */
+  private final class Flood {
+    private final List<SimulatedWriter> writers;
+    private final int windowCount;
+    private int roundCount;
+
+    Flood(List<SimulatedWriter> writers, int windowCount) {
+      this.writers = writers;
+      this.windowCount = windowCount;
+    }
+
+    void refillWindows() {
+      for (SimulatedWriter writer : writers) {
+        while (writer.getPendingCount() < windowCount
+            && writer.appendRecord(PAYLOAD_BYTES) != null) {}
+        if (roundCount % 200 == 199) {
+          writer.truncateLog(writer.getCommittedEndSequence());
+        }
+      }
+      roundCount++;
+      scheduler.schedule(1_000_000, this::refillWindows);
+    }
+
+    long sumCommittedBytes() {
+      return PAYLOAD_BYTES
+          * writers.stream().mapToLong(SimulatedWriter::getCommittedEndSequence).sum();
+    }
+  }
+}
