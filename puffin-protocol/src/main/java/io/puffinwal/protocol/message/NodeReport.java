@@ -24,6 +24,7 @@ import java.util.List;
  * @param isReadStalled true if a read of its disk has exceeded the read timeout
  * @param missingOrphanRecordCount the part of {@code missingRecordCount} in segments that their log
  *     will never list (R15)
+ * @param isDiskSaturated true if its recent fsyncs were slow only because of their size
  */
 public record NodeReport(
     @Field(1) long generationSum,
@@ -46,7 +47,8 @@ public record NodeReport(
     @Field(18) long nearlyFullBytes,
     @Field(19) List<PartitionSize> partitionSizes,
     @Field(20) boolean isReadStalled,
-    @Field(21) long missingOrphanRecordCount)
+    @Field(21) long missingOrphanRecordCount,
+    @Field(74) boolean isDiskSaturated)
     implements Message {
   /** The encoded size of the records that the node stores of one partition. */
   public record PartitionSize(@Field(1) int partition, @Field(2) long storedBytes) {}

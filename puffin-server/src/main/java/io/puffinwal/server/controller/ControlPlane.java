@@ -40,11 +40,18 @@ public final class ControlPlane {
       NodePool peers,
       List<Partition> partitions,
       Supplier<RepairStatus> repairStatus,
+      BooleanSupplier isDiskSaturated,
       ControllerSettings settings,
       BiConsumer<MessageType, RequestHandler> registry) {
     NodeReporter reporter =
         NodeReporter.start(
-            loop, store, stateStore, partitions, repairStatus, settings.stallTimeout());
+            loop,
+            store,
+            stateStore,
+            partitions,
+            repairStatus,
+            isDiskSaturated,
+            settings.stallTimeout());
     Controller controller = new Controller(loop, nodeId, stateStore, peers, reporter, settings);
     controller.start();
 

@@ -24,8 +24,11 @@ final class OutlierDetector {
   /** The doubling of the required severity needs one other slow node in this many. */
   private static final int NODES_PER_DOUBLING = 9;
 
-  /** A node is busy if it writes this multiple of the rate of every other node. */
-  private static final double BUSY_RATE_FACTOR = 1.2;
+  /** A node has a comparable load if this multiple of its write rate reaches another's. */
+  private static final double COMPARABLE_RATE_FACTOR = 1.2;
+
+  /** A saturated disk is faulty if it writes less than this share of the highest rate. */
+  private static final double MIN_SATURATED_RATE_SHARE = 0.5;
 
   /** A node's latency shows its recovery only if it writes this share of the nodes' mean rate. */
   private static final double MIN_LOAD_SHARE = 0.5;
@@ -66,6 +69,9 @@ final class OutlierDetector {
     /** The sustained latency includes a slow disk for some seconds after its recovery. */
     long slowDiskEndTick;
 
+    /** Until this tick, it has recently written about as fast as any node. */
+    long highRateEndTick;
+
     Verdict verdict = Verdict.NONE;
   }
 
@@ -75,6 +81,7 @@ final class OutlierDetector {
   private Map<String, NodeReport> reports = Map.of();
   private long medianMicros;
   private double meanBytesPerSecond;
+  private long maxBytesPerSecond;
   private long tick;
 
   OutlierDetector(ControllerSettings settings, RecoveryBackoff backoff) {
@@ -97,6 +104,8 @@ final class OutlierDetector {
     medianMicros = latencies.length == 0 ? 0 : latencies[(latencies.length - 1) / 2];
     meanBytesPerSecond =
         reports.values().stream().mapToLong(NodeReport::writtenBytesPerSecond).average().orElse(0);
+    maxBytesPerSecond =
+        reports.values().stream().mapToLong(NodeReport::writtenBytesPerSecond).max().orElse(0);
     reports.forEach(this::evaluateNode);
   }
 
@@ -117,6 +126,16 @@ final class OutlierDetector {
   private void evaluateNode(String nodeId, NodeReport report) {
     History history = historyByNodeId.computeIfAbsent(nodeId, key -> new History());
     long sustainedTicks = settings.getMildSlownessTicks();
+    if (report.writtenBytesPerSecond() >= MIN_SATURATED_RATE_SHARE * maxBytesPerSecond) {
+      history.highRateEndTick = tick + sustainedTicks;
+    }
+    if (report.isDiskSaturated() && tick < history.highRateEndTick) {
+      // A substitute would inherit the load, and with it the latency.
+      history.slowTicks = 0;
+      history.laggingEndTick = tick + sustainedTicks;
+      history.verdict = new Verdict(tick < history.faultEndTick, false, false, true, 0);
+      return;
+    }
     double severity = computeSeverity(report.latencyMicros());
     double diskSeverity = computeSeverity(report.syncLatencyMicros());
     history.slowTicks = Math.clamp(history.slowTicks + (severity > 1 ? 1 : -1), 0, sustainedTicks);
@@ -138,7 +157,7 @@ final class OutlierDetector {
       }
     } else if (isSustained
         && isOutlier
-        && !isBusy(report)
+        && hasFasterPeerAtItsLoad(report)
         && severity >= computeRequiredLagSeverity(history)) {
       // An idle disk is probed, but a lack of CPU time shows only under load.
       history.faultEndTick = tick + settings.getRecentSlownessTicks();
@@ -185,13 +204,13 @@ final class OutlierDetector {
         : 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, otherCount);
   }
 
-  private boolean isBusy(NodeReport own) {
+  /** Otherwise its load may explain its latency, however idle the other nodes are. */
+  private boolean hasFasterPeerAtItsLoad(NodeReport own) {
     return reports.values().stream()
-            .filter(
-                report ->
-                    BUSY_RATE_FACTOR * report.writtenBytesPerSecond()
-                        >= own.writtenBytesPerSecond())
-            .count()
-        == 1;
+        .anyMatch(
+            report ->
+                COMPARABLE_RATE_FACTOR * report.writtenBytesPerSecond()
+                        >= own.writtenBytesPerSecond()
+                    && MEDIAN_FACTOR * report.latencyMicros() < own.latencyMicros());
   }
 }

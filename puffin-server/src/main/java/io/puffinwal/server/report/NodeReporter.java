@@ -14,6 +14,7 @@ import io.puffinwal.storage.StoreStatistics;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -43,6 +44,7 @@ public final class NodeReporter {
   private final LogStore store;
   private final ClusterStateStore stateStore;
   private final Supplier<RepairStatus> repairStatus;
+  private final BooleanSupplier isDiskSaturated;
   private final HealthSignal signal;
   private final WriteStallDetector writeStalls;
   private final PartitionSizeScanner sizeScanner;
@@ -64,11 +66,13 @@ public final class NodeReporter {
       ClusterStateStore stateStore,
       List<Partition> partitions,
       Supplier<RepairStatus> repairStatus,
+      BooleanSupplier isDiskSaturated,
       Duration stallTimeout) {
     this.loop = loop;
     this.store = store;
     this.stateStore = stateStore;
     this.repairStatus = repairStatus;
+    this.isDiskSaturated = isDiskSaturated;
     sizeScanner = new PartitionSizeScanner(partitions);
     int stallSampleCount = (int) Math.max(1, stallTimeout.dividedBy(SAMPLE_INTERVAL));
     signal = new HealthSignal(stallSampleCount);
@@ -86,9 +90,11 @@ public final class NodeReporter {
       ClusterStateStore stateStore,
       List<Partition> partitions,
       Supplier<RepairStatus> repairStatus,
+      BooleanSupplier isDiskSaturated,
       Duration stallTimeout) {
     var reporter =
-        new NodeReporter(loop, store, stateStore, partitions, repairStatus, stallTimeout);
+        new NodeReporter(
+            loop, store, stateStore, partitions, repairStatus, isDiskSaturated, stallTimeout);
     loop.schedulePeriodically(SAMPLE_INTERVAL, reporter::sampleStore);
     reporter.sampleQueueDelay();
     return reporter;
@@ -122,7 +128,8 @@ public final class NodeReporter {
         Math.max(1, lastStatistics.nearlyFullBytes()),
         includesPartitionSizes ? sizeScanner.getSizes() : List.of(),
         pendingReadSampleCount >= READ_TIMEOUT_SAMPLE_COUNT,
-        repair.missingOrphanRecordCount());
+        repair.missingOrphanRecordCount(),
+        isDiskSaturated.getAsBoolean());
   }
 
   /** See {@link NodeReport#isDiskStalled}. */

@@ -69,6 +69,7 @@ public final class FlowControl {
   private final LogStore store;
   private final IntSupplier waiterCount;
   private final WriteWindowEstimator estimator = new WriteWindowEstimator();
+  private final SaturationProbe probe;
   private final Map<FlowKey, Flow> flowByKey = new HashMap<>();
   private final Map<String, ByteCounter> counterByPrincipal = new HashMap<>();
   private final Set<Flow> activeFlows = new LinkedHashSet<>();
@@ -82,6 +83,7 @@ public final class FlowControl {
   private int backloggedFlowCount;
   private long intervalStartNanos;
   private long durableOffset;
+  private long appendEndOffset;
   private StoreStatistics statistics;
   private boolean isPollScheduled;
 
@@ -91,6 +93,7 @@ public final class FlowControl {
     this.store = store;
     this.waiterCount = waiterCount;
     intervalStartNanos = loop.getNanoTime();
+    probe = new SaturationProbe(store, intervalStartNanos);
     durableOffset = store.getDurableOffset();
     statistics = store.getStatistics();
   }
@@ -103,11 +106,17 @@ public final class FlowControl {
     return bytesByPrincipal;
   }
 
+  /** Returns true if the group commits are slow because of their size. */
+  public boolean isDiskSaturated() {
+    return probe.isSaturated(loop.getNanoTime());
+  }
+
   /** Reports a group commit, with the store's statistics after it. */
   public void handleDurable(StoreStatistics newStatistics) {
     long offset = store.getDurableOffset();
-    estimator.recordCommit(
-        offset - durableOffset, newStatistics.syncNanos() - statistics.syncNanos());
+    long durationNanos = newStatistics.syncNanos() - statistics.syncNanos();
+    estimator.recordCommit(offset - durableOffset, durationNanos);
+    probe.recordCommit(offset - durableOffset, durationNanos);
     durableOffset = offset;
     statistics = newStatistics;
     long nowNanos = loop.getNanoTime();
@@ -129,11 +138,15 @@ public final class FlowControl {
 
   private boolean isOverloaded(boolean isAppend) {
     long backlogBytes = store.getWriteOffset() - store.getDurableOffset();
-    return backlogBytes > (isAppend ? MAX_APPEND_BACKLOG_BYTES : MAX_BACKLOG_BYTES)
+    return (isAppend && probe.isRunning())
+        || backlogBytes > (isAppend ? MAX_APPEND_BACKLOG_BYTES : MAX_BACKLOG_BYTES)
         || waiterCount.getAsInt() > (isAppend ? MAX_APPEND_WAITER_COUNT : MAX_WAITER_COUNT);
   }
 
   private void resumeFlows() {
+    if (probe.isRunning()) {
+      probe.advanceProbe(appendEndOffset, loop.getNanoTime());
+    }
     if (!waitingFlows.isEmpty()) {
       List.copyOf(waitingFlows).forEach(Flow::resumeGates);
     }
@@ -269,6 +282,7 @@ public final class FlowControl {
       writes.enqueue(endOffset);
       writes.enqueue(sizeBytes);
       pendingBytes += sizeBytes;
+      appendEndOffset = endOffset;
     }
 
     /** Returns false if the flow is no longer active. */

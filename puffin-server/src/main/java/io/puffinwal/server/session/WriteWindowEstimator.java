@@ -10,7 +10,7 @@ final class WriteWindowEstimator {
   static final int MAX_WINDOW_BYTES = 4 << 20;
 
   /** A group commit below this size takes the disk's fixed latency. */
-  private static final int SMALL_COMMIT_BYTES = MIN_WINDOW_BYTES / 2;
+  static final int SMALL_COMMIT_BYTES = MIN_WINDOW_BYTES / 2;
 
   /** The least that a window may add to the fixed latency. On a slower disk it may double that. */
   private static final long MIN_ADDED_NANOS = 1_000_000;

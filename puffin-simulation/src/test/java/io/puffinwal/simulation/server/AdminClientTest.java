@@ -502,7 +502,8 @@ class AdminClientTest {
         report.nearlyFullBytes(),
         partitionSizes,
         report.isReadStalled(),
-        report.missingOrphanRecordCount());
+        report.missingOrphanRecordCount(),
+        report.isDiskSaturated());
   }
 
   private HealthReport checkHealth() {
