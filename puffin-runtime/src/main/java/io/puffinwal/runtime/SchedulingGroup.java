@@ -13,7 +13,9 @@ public enum SchedulingGroup {
   /** Replay. */
   BULK(1),
   /** Repair, compaction and scrubbing. */
-  MAINTENANCE(1);
+  MAINTENANCE(1),
+  /** Checkpoints and compaction while space is short. Appends cannot be faster than these. */
+  RECLAMATION(16);
 
   private final int weight;
 

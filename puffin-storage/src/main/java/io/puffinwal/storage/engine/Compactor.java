@@ -171,6 +171,11 @@ final class Compactor {
     for (double share : GARBAGE_SHARES) {
       candidates.add(checkpoint.journal().selectRange(share, targetBytes, maxLiveBytes));
     }
+    // Sparse files cost little to empty, so a pass takes all of them, whatever the target.
+    candidates.add(
+        checkpoint
+            .journal()
+            .selectRange(Victims.SPARSE_GARBAGE_SHARE, Long.MAX_VALUE, maxLiveBytes));
     // A pass visits every log and needs a checkpoint, so a small one is not free even if it moves
     // nothing. That checkpoint is also new garbage, so emptying only the last one gains nothing.
     double fixedCostBytes = getMinGainBytes() + targetBytes / 4.0;

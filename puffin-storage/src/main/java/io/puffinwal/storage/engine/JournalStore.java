@@ -79,6 +79,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
     writer = new LogUpdater(table, streams, journal, settings);
     frameWriter = new FrameWriter(table, streams.journal(), journal, writer);
     damage = new DamageTracker(table, streams.pool());
+    policy = new SpacePolicy(settings, streams.pool());
     context =
         new StoreContext(
             loop,
@@ -90,8 +91,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
             writer,
             damage,
             new ExtentReader(disk, streams, settings.heapBytes()),
-            new TaskRunner(loop, disk, latch, settings.heapBytes()));
-    policy = new SpacePolicy(settings, streams.pool());
+            new TaskRunner(loop, disk, latch, settings.heapBytes(), this::selectBackgroundGroup));
     volumeMonitor = new VolumeMonitor(context, disk, policy);
     for (SchedulingGroup group : SchedulingGroup.values()) {
       readsByGroup.put(group, new ReadBatcher(context, context.reader(), group));
@@ -358,6 +358,12 @@ public final class JournalStore implements LogStore, AutoCloseable {
   @Override
   public long getDurableOffset() {
     return journal.getDurableMark().offset();
+  }
+
+  private SchedulingGroup selectBackgroundGroup() {
+    return policy.isSpaceShort(streams.getUsedBytes())
+        ? SchedulingGroup.RECLAMATION
+        : SchedulingGroup.MAINTENANCE;
   }
 
   @Override

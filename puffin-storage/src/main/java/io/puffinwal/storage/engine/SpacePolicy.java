@@ -100,6 +100,12 @@ final class SpacePolicy {
     return getSoftLimitBytes() - getCapacityBytes() / 16;
   }
 
+  /** Returns true if appends could fill the store before a starved pass has freed anything. */
+  boolean isSpaceShort(long usedBytes) {
+    return usedBytes
+        >= getSoftLimitBytes() - Math.min(getCapacityBytes() / 3, 2 * MAX_HEADROOM_BYTES);
+  }
+
   private long getPassReserveBytes() {
     return Math.max(getCapacityBytes() / 24, 2 * fileBytes);
   }

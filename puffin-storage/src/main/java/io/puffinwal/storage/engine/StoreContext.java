@@ -1,7 +1,6 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.runtime.EventLoop;
-import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.journal.JournalWriter;
 import io.puffinwal.storage.stream.FailureLatch;
@@ -26,10 +25,10 @@ record StoreContext(
   /** A check reads the clock, which costs as much as a short step. */
   private static final int STEPS_PER_YIELD_CHECK = 16;
 
-  /** Runs {@code task} in the maintenance group, unless the store has stopped by then. */
+  /** Runs {@code task} in the group of {@link #tasks}, unless the store has stopped by then. */
   void executeStep(Runnable task) {
     loop.executeInGroup(
-        SchedulingGroup.MAINTENANCE,
+        tasks.getGroup(),
         () -> {
           if (!latch.isStopped()) {
             task.run();
@@ -38,7 +37,7 @@ record StoreContext(
   }
 
   /**
-   * Repeats {@code step} in the maintenance group until it returns false, then runs {@code
+   * Repeats {@code step} in the group of {@link #tasks} until it returns false, then runs {@code
    * onComplete}.
    */
   void runSteps(BooleanSupplier step, Runnable onComplete) {

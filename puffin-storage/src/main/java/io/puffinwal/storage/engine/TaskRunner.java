@@ -41,10 +41,15 @@ final class TaskRunner {
   private final AsyncSemaphore.Requester requester;
   private final AsyncSemaphore.Requester memoryRequester;
   private final RunningTasks runningTasks;
-  private final SchedulingGroup group;
+  private final Supplier<SchedulingGroup> group;
 
-  /** Creates a store's first runner, in the maintenance group. */
-  TaskRunner(EventLoop loop, Disk disk, FailureLatch latch, long heapBytes) {
+  /** Creates a store's first runner, whose group may change between tasks. */
+  TaskRunner(
+      EventLoop loop,
+      Disk disk,
+      FailureLatch latch,
+      long heapBytes,
+      Supplier<SchedulingGroup> group) {
     this(
         loop,
         disk,
@@ -62,7 +67,7 @@ final class TaskRunner {
                 MEMORY_THREAD_COUNT,
                 2 * Disk.TASK_THREAD_COUNT)),
         new RunningTasks(),
-        SchedulingGroup.MAINTENANCE);
+        group);
   }
 
   private TaskRunner(
@@ -72,7 +77,7 @@ final class TaskRunner {
       AsyncSemaphore threads,
       AsyncSemaphore memoryThreads,
       RunningTasks runningTasks,
-      SchedulingGroup group) {
+      Supplier<SchedulingGroup> group) {
     this.loop = loop;
     this.disk = disk;
     this.latch = latch;
@@ -86,7 +91,12 @@ final class TaskRunner {
 
   /** Returns another runner on the same threads. */
   TaskRunner createRunner(SchedulingGroup otherGroup) {
-    return new TaskRunner(loop, disk, latch, threads, memoryThreads, runningTasks, otherGroup);
+    return new TaskRunner(
+        loop, disk, latch, threads, memoryThreads, runningTasks, () -> otherGroup);
+  }
+
+  SchedulingGroup getGroup() {
+    return group.get();
   }
 
   /** As {@link io.puffinwal.storage.StoreStatistics#oldestTaskNumber}. */
@@ -111,7 +121,7 @@ final class TaskRunner {
         result -> {
           runningTasks.numbers.remove(taskNumber);
           loop.executeInGroup(
-              group,
+              group.get(),
               () -> {
                 onFinished.run();
                 if (!latch.isStopped()) {
@@ -123,15 +133,15 @@ final class TaskRunner {
 
   /** For a task that never waits for the disk. {@code onAcquired} may run during this call. */
   void acquireMemoryThread(Consumer<AsyncSemaphore.Permit> onAcquired) {
-    AsyncSemaphore.Permit permit = memoryThreads.tryAcquirePermit(group, 1);
+    AsyncSemaphore.Permit permit = memoryThreads.tryAcquirePermit(group.get(), 1);
     if (permit != null) {
       onAcquired.accept(permit);
     } else {
-      memoryRequester.acquirePermit(group, 1, new RequestScope(), onAcquired);
+      memoryRequester.acquirePermit(group.get(), 1, new RequestScope(), onAcquired);
     }
   }
 
   void acquireThread(Consumer<AsyncSemaphore.Permit> onAcquired) {
-    requester.acquirePermit(group, 1, new RequestScope(), onAcquired);
+    requester.acquirePermit(group.get(), 1, new RequestScope(), onAcquired);
   }
 }
