@@ -16,13 +16,23 @@ final class FlushScheduler {
   /** The bytes that a bulk write is charged for its fixed cost. */
   private static final int WRITE_OVERHEAD_BYTES = 8 << 10;
 
+  /** An iteration of this length has missed the latency target of appends anyway. */
+  private static final long OVERLOADED_ITERATION_NANOS = 15_000_000;
+
+  private static final long EXCESS_NANOS_PER_CONTROL_READ = 4 * TaskScheduler.SLICE_NANOS;
+
   private final ArrayDeque<NettyConnection> connections = new ArrayDeque<>();
   private final ArrayDeque<NettyConnection> bulkConnections = new ArrayDeque<>();
 
-  /** One resumes per iteration, so an append does not wait for a read of every busy connection. */
+  /**
+   * One resumes per iteration, so an append does not wait for a read of every busy connection. On an
+   * overloaded loop more do, or each request of a takeover would wait for many long iterations.
+   */
   private final ArrayDeque<NettyConnection> yieldedConnections = new ArrayDeque<>();
 
   private long controlReadNanos;
+  private long resumeNanos;
+  private boolean hasResumed;
   private int bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
 
   private boolean hasUnreadBytes;
@@ -63,13 +73,26 @@ final class FlushScheduler {
     return controlReadNanos > TaskScheduler.SLICE_NANOS && yieldedConnections.add(connection);
   }
 
+  private void resumeControlReads() {
+    long resumedCount = 1;
+    if (!yieldedConnections.isEmpty()) {
+      long nowNanos = System.nanoTime();
+      // After a resumption the loop does not block, so this is the length of the iteration.
+      long excessNanos = hasResumed ? nowNanos - resumeNanos - OVERLOADED_ITERATION_NANOS : 0;
+      resumedCount += Math.max(0, excessNanos) / EXCESS_NANOS_PER_CONTROL_READ;
+      resumeNanos = nowNanos;
+    }
+    hasResumed = !yieldedConnections.isEmpty();
+    hasUnreadBytes |= hasResumed;
+    for (; resumedCount > 0 && !yieldedConnections.isEmpty(); resumedCount--) {
+      yieldedConnections.remove().resumeReading();
+    }
+  }
+
   /** Ends an iteration. Returns true if a connection may have bytes left to read or write. */
   boolean flushConnections() {
     controlReadNanos = 0;
-    if (!yieldedConnections.isEmpty()) {
-      yieldedConnections.remove().resumeReading();
-      hasUnreadBytes = true;
-    }
+    resumeControlReads();
     bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
     for (int count = connections.size(); count > 0; count--) {
       connections.remove().flush(MAX_WRITE_BYTES);
