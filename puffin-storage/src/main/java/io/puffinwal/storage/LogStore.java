@@ -165,6 +165,12 @@ public interface LogStore {
    */
   boolean isFull();
 
+  /**
+   * Returns true if the store is full or about to be, but only because its garbage has not been
+   * reclaimed yet.
+   */
+  boolean isAwaitingReclamation();
+
   /** Returns true if new logs must be refused too, because every checkpoint holds their state. */
   boolean isReserveExhausted();
 

@@ -25,8 +25,8 @@ final class FlushScheduler {
   private final ArrayDeque<NettyConnection> bulkConnections = new ArrayDeque<>();
 
   /**
-   * One resumes per iteration, so an append does not wait for a read of every busy connection. On an
-   * overloaded loop more do, or each request of a takeover would wait for many long iterations.
+   * One resumes per iteration, so an append does not wait for a read of every busy connection. On
+   * an overloaded loop more do, or each request of a takeover would wait for many long iterations.
    */
   private final ArrayDeque<NettyConnection> yieldedConnections = new ArrayDeque<>();
 

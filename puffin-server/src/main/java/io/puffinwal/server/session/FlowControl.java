@@ -18,8 +18,9 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which connections a node reads. It stops all while the journal is far behind, and shares
- * the journal among <em>flows</em>: the append connections of one principal and traffic class.
+ * Decides which connections a node reads. It stops appends while the journal or compaction is far
+ * behind, and shares the journal among <em>flows</em>: the append connections of one principal and
+ * traffic class.
  *
  * <p>A flow is not read while its window of bytes is not durable yet. Alone, or beside flows that
  * all have a backlog, its window is large. Beside a flow without a backlog it is only what the disk
@@ -48,6 +49,9 @@ public final class FlowControl {
 
   /** A flow counts for this long after its last append. */
   private static final long ACTIVE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A store that frees no space in this time refuses appends, so that their writers can leave. */
+  private static final long MAX_RECLAMATION_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** The connection that a {@link Gate} controls. */
   interface Source {
@@ -85,6 +89,8 @@ public final class FlowControl {
   private long durableOffset;
   private long appendEndOffset;
   private StoreStatistics statistics;
+  private boolean isAwaitingReclamation;
+  private long reclamationStartNanos;
   private boolean isPollScheduled;
 
   /** {@code waiterCount} returns the number of responses that wait for a group commit. */
@@ -126,6 +132,7 @@ public final class FlowControl {
       backloggedFlowCount = (int) activeFlows.stream().filter(Flow::hasBacklog).count();
     }
     resumeFlows();
+    schedulePoll();
   }
 
   /** Returns the gate of a connection that has completed its handshake. */
@@ -138,9 +145,24 @@ public final class FlowControl {
 
   private boolean isOverloaded(boolean isAppend) {
     long backlogBytes = store.getWriteOffset() - store.getDurableOffset();
-    return (isAppend && probe.isRunning())
+    return (isAppend && (probe.holdsAppends() || waitsForReclamation()))
         || backlogBytes > (isAppend ? MAX_APPEND_BACKLOG_BYTES : MAX_BACKLOG_BYTES)
         || waiterCount.getAsInt() > (isAppend ? MAX_APPEND_WAITER_COUNT : MAX_WAITER_COUNT);
+  }
+
+  /**
+   * Appends that outrun compaction are slowed down instead of refused. Refusals would make writers
+   * retry and the controller move partitions, and both take the CPU time that compaction lacks.
+   */
+  private boolean waitsForReclamation() {
+    if (!store.isAwaitingReclamation()) {
+      isAwaitingReclamation = false;
+      return false;
+    }
+    long nowNanos = loop.getNanoTime();
+    reclamationStartNanos = isAwaitingReclamation ? reclamationStartNanos : nowNanos;
+    isAwaitingReclamation = true;
+    return nowNanos - reclamationStartNanos < MAX_RECLAMATION_WAIT_NANOS;
   }
 
   private void resumeFlows() {
@@ -152,9 +174,12 @@ public final class FlowControl {
     }
   }
 
-  /** No event reports that a connection is no longer blocked, or that a resumed one is idle. */
+  /**
+   * No event reports that a connection is no longer blocked, that a resumed one is idle, or the end
+   * of an empty commit.
+   */
   private void schedulePoll() {
-    if (!isPollScheduled && !waitingFlows.isEmpty()) {
+    if (!isPollScheduled && (probe.isRunning() || !waitingFlows.isEmpty())) {
       isPollScheduled = true;
       loop.schedule(
           SessionBudget.POLL_INTERVAL.toNanos(),

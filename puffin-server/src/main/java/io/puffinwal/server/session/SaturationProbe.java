@@ -17,9 +17,12 @@ final class SaturationProbe {
   /** The first result must precede the controller's stall timeout. */
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** A disk with a high fixed latency is probed this often, because each probe delays appends. */
-  private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+  /**
+   * Each probe leaves the disk idle for a moment, so they are this many of their durations apart.
+   */
+  private static final int INTERVAL_FACTOR = 50;
 
+  /** A result lasts this long beyond the next probe's due time. */
   private static final long RESULT_LIFETIME_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** On a saturated disk, the slow commits take at least this multiple of the empty one. */
@@ -28,13 +31,16 @@ final class SaturationProbe {
   private enum Phase {
     IDLE,
     DRAINING,
-    WRITING
+    WRITING,
+    /** The empty commit is still being written, and appends fill the next one. */
+    WAITING
   }
 
   private final LogStore store;
   private Phase phase = Phase.IDLE;
   private long intervalNanos = MIN_INTERVAL_NANOS;
   private long saturationEndNanos;
+  private long lastProbeNanos;
 
   // The consecutive slow commits since the last probe.
   private long slowCommitCount;
@@ -53,7 +59,11 @@ final class SaturationProbe {
     return nowNanos - saturationEndNanos < 0;
   }
 
-  /** Returns true while no append may be read, and {@link #advanceProbe} must be polled. */
+  boolean holdsAppends() {
+    return phase == Phase.DRAINING || phase == Phase.WRITING;
+  }
+
+  /** Returns true while {@link #advanceProbe} must be polled. */
   boolean isRunning() {
     return phase != Phase.IDLE;
   }
@@ -83,21 +93,25 @@ final class SaturationProbe {
       startSyncNanos = statistics.syncNanos();
       phase = Phase.WRITING;
       store.probeDisk();
-    } else if (phase == Phase.WRITING) {
+    } else if (phase == Phase.WRITING || phase == Phase.WAITING) {
       StoreStatistics statistics = store.getStatistics();
       long syncCount = statistics.syncCount() - startSyncCount;
       if (syncCount > 0) {
         finishProbe((statistics.syncNanos() - startSyncNanos) / syncCount, nowNanos);
+      } else if (statistics.pendingSyncNanos() >= SLOW_COMMIT_NANOS) {
+        phase = Phase.WAITING;
       }
     }
   }
 
   private void finishProbe(long probeNanos, long nowNanos) {
-    if (SATURATION_FACTOR * probeNanos <= slowCommitNanos / slowCommitCount) {
-      saturationEndNanos = nowNanos + RESULT_LIFETIME_NANOS;
-      intervalNanos = RESULT_LIFETIME_NANOS / 8;
-    } else {
-      intervalNanos = Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS);
+    boolean isSaturated = SATURATION_FACTOR * probeNanos <= slowCommitNanos / slowCommitCount;
+    // A single slow probe may have waited behind a background write.
+    long latencyNanos = isSaturated ? probeNanos : Math.min(probeNanos, lastProbeNanos);
+    lastProbeNanos = probeNanos;
+    intervalNanos = Math.max(MIN_INTERVAL_NANOS, INTERVAL_FACTOR * latencyNanos);
+    if (isSaturated) {
+      saturationEndNanos = nowNanos + intervalNanos + RESULT_LIFETIME_NANOS;
     }
     phase = Phase.IDLE;
     slowCommitCount = 0;

@@ -100,35 +100,6 @@ class FairShareScenarioTest extends Scenario {
                   .mapToObj(_ -> cluster.getOracle().getLog("flood" + logCount++))
                   .toList()));
     }
-    return new Flood(writers, windowCount);
-  }
-
-  /** Keeps {@code windowCount} appends pending in each log, and truncates what has committed. */
-  private final class Flood {
-    private final List<SimulatedWriter> writers;
-    private final int windowCount;
-    private int roundCount;
-
-    Flood(List<SimulatedWriter> writers, int windowCount) {
-      this.writers = writers;
-      this.windowCount = windowCount;
-    }
-
-    void refillWindows() {
-      for (SimulatedWriter writer : writers) {
-        while (writer.getPendingCount() < windowCount
-            && writer.appendRecord(PAYLOAD_BYTES) != null) {}
-        if (roundCount % 200 == 199) {
-          writer.truncateLog(writer.getCommittedEndSequence());
-        }
-      }
-      roundCount++;
-      scheduler.schedule(1_000_000, this::refillWindows);
-    }
-
-    long sumCommittedBytes() {
-      return PAYLOAD_BYTES
-          * writers.stream().mapToLong(SimulatedWriter::getCommittedEndSequence).sum();
-    }
+    return new Flood(scheduler, writers, windowCount, PAYLOAD_BYTES);
   }
 }

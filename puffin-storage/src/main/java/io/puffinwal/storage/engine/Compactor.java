@@ -69,6 +69,11 @@ final class Compactor {
             >= policy.getSoftLimitBytes();
   }
 
+  boolean isAwaitingReclamation() {
+    return getUsedBytesWithoutPass() >= policy.getThrottleLimitBytes()
+        && context.table().getLiveBytes() + residualGarbageBytes < policy.getSoftLimitBytes();
+  }
+
   /** Returns the used space without the output of the current pass, which has its own reserve. */
   private long getUsedBytesWithoutPass() {
     long outputBytes =

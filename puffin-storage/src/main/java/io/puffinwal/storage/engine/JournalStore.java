@@ -372,6 +372,11 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public boolean isAwaitingReclamation() {
+    return maintenance.isAwaitingReclamation();
+  }
+
+  @Override
   public boolean isReserveExhausted() {
     return streams.getUsedBytes() >= policy.getCompactionLimitBytes();
   }

@@ -99,6 +99,10 @@ final class Maintenance {
     return compactor.isFull();
   }
 
+  boolean isAwaitingReclamation() {
+    return compactor.isAwaitingReclamation();
+  }
+
   void startTimer() {
     sorter.startObserving();
     scrubber.resumeFrom(manifestFiles.getManifest().scrubProgress());

@@ -91,6 +91,11 @@ final class SpacePolicy {
     return getCompactionLimitBytes() - getPassReserveBytes();
   }
 
+  /** Returns the used space from which appends should wait, so that none reaches the hard limit. */
+  long getThrottleLimitBytes() {
+    return getHardLimitBytes() - Math.min(getCapacityBytes() / 48, BACKLOG_BYTES);
+  }
+
   long getSoftLimitBytes() {
     return getCompactionLimitBytes() - Math.max(getCapacityBytes() / 12, 2 * fileBytes);
   }
