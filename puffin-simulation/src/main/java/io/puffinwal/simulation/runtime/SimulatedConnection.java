@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * count sees garbage.
  */
 public final class SimulatedConnection implements Connection {
-  /** As in the transport. A read ends with the frame that reaches it. */
-  private static final int MAX_READ_BYTES = 512 << 10;
-
   private static final byte POISON = (byte) 0xdb;
 
   /** An encoded frame, or the end of the stream if {@code bytes} is null. */
@@ -48,7 +45,7 @@ public final class SimulatedConnection implements Connection {
   private long expiryNanos = Long.MAX_VALUE;
   private boolean isArrivalPending;
   private boolean isReadQueued;
-  private int maxReadBytes = MAX_READ_BYTES;
+  private int maxReadBytes = Integer.MAX_VALUE;
   private boolean isReadEnabled = true;
   private boolean isClosed;
   private boolean hasHandshake;
@@ -176,7 +173,7 @@ public final class SimulatedConnection implements Connection {
 
   @Override
   public void setMaxReadBytes(int byteCount) {
-    maxReadBytes = Math.min(byteCount, MAX_READ_BYTES);
+    maxReadBytes = byteCount;
   }
 
   @Override

@@ -30,12 +30,6 @@ public final class DelayEstimator implements Watcher {
   /** A shorter lag is a stall, or a replacement of a voter that ends by itself. */
   private static final int SUSTAINED_LAG_TICKS = 10;
 
-  /**
-   * If commits take this long, the quorum has a queue too, and some voter always trails it. A move
-   * would only add to the load, unless the quorum waits for one node.
-   */
-  private static final long OVERLOADED_ROUND_TRIP_NANOS = Duration.ofMillis(100).toNanos();
-
   /** Nothing measures a node that this client has left, so its last delay counts for this long. */
   private static final int MEMORY_TICKS = 60 * AffinityPlacement.TICKS_PER_SECOND;
 
@@ -124,8 +118,7 @@ public final class DelayEstimator implements Watcher {
   /** Records that {@code nodeId} lacks a frame that others acknowledged {@code lagTicks} ago. */
   public void recordLag(String nodeId, long lagTicks) {
     NodeDelay delay = getOrCreateDelay(nodeId);
-    delay.lagTicks =
-        Math.max(delay.lagTicks, meanRoundTripNanos < OVERLOADED_ROUND_TRIP_NANOS ? lagTicks : 0);
+    delay.lagTicks = Math.max(delay.lagTicks, lagTicks);
   }
 
   /** Discards the samples of a node that this client uses again. */
