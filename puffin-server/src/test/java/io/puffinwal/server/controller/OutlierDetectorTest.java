@@ -39,6 +39,27 @@ class OutlierDetectorTest {
   private static NodeReport createReport(long bytesPerSecond, long latencyMillis) {
     long latencyMicros = 1000 * latencyMillis;
     return new NodeReport(
-        0, false, 0, 0, 0, false, bytesPerSecond, 500, latencyMicros, 0, 0, 0, 0, "", false, 0, 0, 0, List.of(), false, 0, false);
+        0,
+        false,
+        0,
+        0,
+        0,
+        false,
+        bytesPerSecond,
+        500,
+        latencyMicros,
+        0,
+        0,
+        0,
+        0,
+        "",
+        false,
+        0,
+        0,
+        0,
+        List.of(),
+        false,
+        0,
+        false);
   }
 }
