@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class LogName implements Comparable<LogName> {
   public static final char REGISTER_SEPARATOR = 0x1f;
 
+  private static final byte[] SNAPSHOT_PREFIX = "_snapshots/".getBytes(StandardCharsets.UTF_8);
+
   private final byte[] bytes;
   private final long hash;
 
@@ -82,6 +84,11 @@ public final class LogName implements Comparable<LogName> {
 
   public boolean isRegister() {
     return bytes[0] == REGISTER_SEPARATOR;
+  }
+
+  /** Returns true for a log of snapshots, whose appends let their writer truncate other logs. */
+  public boolean isSnapshotLog() {
+    return startsWith(SNAPSHOT_PREFIX);
   }
 
   /** Returns true for the register that holds a consumer's registration. */

@@ -12,6 +12,8 @@ import java.util.List;
  *     join may need from this node: an uncommitted tail or a page of deleted logs
  * @param keptCopyPaths the copies of the data directory that the node has kept (R22)
  * @param failedLinks see {@link DeclareLoad#unreachableNodeIds}; one for each node
+ * @param incompleteLogName a log that the caller may read and of which a voter lacks records, or
+ *     empty
  */
 public record NodeCheck(
     @Field(1) String machineId,
@@ -22,7 +24,8 @@ public record NodeCheck(
     @Field(6) List<Integer> unreadablePartitions,
     @Field(7) List<String> keptCopyPaths,
     @Field(10) List<ClientGroup> clients,
-    @Field(11) List<FailedLink> failedLinks)
+    @Field(11) List<FailedLink> failedLinks,
+    @Field(75) String incompleteLogName)
     implements Message {
 
   /** A writer on {@code writerHost} has an open segment on a node that it cannot reach. */

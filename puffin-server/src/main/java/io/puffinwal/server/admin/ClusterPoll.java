@@ -134,6 +134,14 @@ public record ClusterPoll(
         listNodeIdsWithoutSpace().stream().filter(isReceiver).toList());
   }
 
+  /** Returns the end of a sentence that names a log of which the node lacks records, if any. */
+  String describeIncompleteLog(String nodeId) {
+    NodeCheck check = checks.get(nodeId);
+    return check == null || check.incompleteLogName().isEmpty()
+        ? ""
+        : ", such as those of log=" + check.incompleteLogName();
+  }
+
   /** Returns true if the controller keeps the node as a standby even while it drains. */
   boolean isOnlyStandby(Membership membership, String nodeId) {
     Member member = membership.members().get(state.getZoneIndex(nodeId));

@@ -231,8 +231,12 @@ public final class HealthEvaluator {
       if (report.missingRecordCount() > 0) {
         addCause(
             HealthCause.Kind.RECORDS_MISSING,
-            "Node %s (zone %s) has yet to copy %d records"
-                .formatted(status.node().id(), status.node().zone(), report.missingRecordCount()));
+            "Node %s (zone %s) has yet to copy %d records%s"
+                .formatted(
+                    status.node().id(),
+                    status.node().zone(),
+                    report.missingRecordCount(),
+                    poll.describeIncompleteLog(status.node().id())));
       }
       if (!synchronizedNodeIds.contains(status.node().id())) {
         unsynchronizedNodeIds.add(status.node().id());

@@ -5,6 +5,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -71,9 +72,15 @@ final class NodeChanges {
     }
     if (!progress.isComplete()) {
       throw new ClusterOperationException(
-          ("Node %s may hold records of %d partitions that are not known to be in every zone yet. "
+          ("Node %s may hold records of %d partitions that are not known to be in every zone yet%s. "
                   + "Wait until the cluster is healthy.")
-              .formatted(nodeId, progress.historyPartitionCount()));
+              .formatted(
+                  nodeId,
+                  progress.historyPartitionCount(),
+                  poll.checks().keySet().stream()
+                      .map(poll::describeIncompleteLog)
+                      .max(Comparator.naturalOrder())
+                      .orElse("")));
     }
 
     if (poll.state().partitions().stream()

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * no decision, because they are how space is freed. Not thread-safe.
  *
  * <p>As the disk fills, it refuses in this order: repair, urgent repair, live records, the records
- * of a draining segment and new logs, and recovered tails. {@link ReplicaLimit} has the order for
- * the heap.
+ * of a draining segment or a snapshot and new logs, and recovered tails. {@link ReplicaLimit} has
+ * the order for the heap.
  */
 public final class AdmissionPolicy {
   /** The origin of records. */
@@ -104,12 +104,19 @@ public final class AdmissionPolicy {
     if (quota != null) {
       return new Cause(Resource.QUOTA, 0, quota);
     }
-    // A log can leave a full node only after its sent records are committed (R11).
-    boolean mayUseReserve = replica != null && replica.isDraining && !store.isReserveExhausted();
-    if (store.isFull() && !mayUseReserve) {
+    if (lacksDiskSpace(id, replica != null && replica.isDraining)) {
       return Cause.DISK;
     }
     return refusesFirstRecord(id, ReplicaTable.getStateOrEmpty(replica)) ? Cause.HEAP : null;
+  }
+
+  /**
+   * The reserve takes the records that end a shortage. A log can leave a full node only after its
+   * sent records are committed (R11), and an owner group truncates a log only after its snapshot.
+   */
+  private boolean lacksDiskSpace(QuorumLogId id, boolean isDraining) {
+    return store.isFull()
+        && (!(isDraining || id.name().isSnapshotLog()) || store.isReserveExhausted());
   }
 
   private static @Nullable ExceededQuota findExceededQuota(Replica segment, long nowNanos) {
@@ -216,7 +223,12 @@ public final class AdmissionPolicy {
   }
 
   /** Returns true if a writer's binding may create a replica. */
-  boolean admitsSegment() {
+  boolean admitsSegment(QuorumLogId id) {
+    return !lacksDiskSpace(id, /* isDraining= */ false) && !heap.refusesSegments();
+  }
+
+  /** Returns true if {@link #admitsSegment} holds for every log. */
+  boolean admitsAllSegments() {
     return !store.isFull() && !heap.refusesSegments();
   }
 

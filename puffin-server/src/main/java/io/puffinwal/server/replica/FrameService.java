@@ -173,7 +173,7 @@ final class FrameService {
     RecordBatch duplicates =
         replica == null ? null : DuplicateVerifier.findDuplicates(frame, entry, replica);
     // A full node creates no replica for a binding.
-    boolean isFull = replica == null && admission == Result.OK && !policy.admitsSegment();
+    boolean isFull = replica == null && admission == Result.OK && !policy.admitsAllSegments();
     // An entry whose duplicates cannot be compared is refused like a corrupt one.
     boolean isVerifiable =
         replica == null || duplicates == null || verifier.canVerify(replica, duplicates);

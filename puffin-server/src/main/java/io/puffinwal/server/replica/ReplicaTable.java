@@ -197,7 +197,7 @@ public final class ReplicaTable {
   @Nullable Replica findOrCreateSegment(QuorumLogId id, long confirmedTombstoneGeneration) {
     Replica replica = findReplica(id);
     if (replica != null
-        || !admission.admitsSegment()
+        || !admission.admitsSegment(id)
         || checkAdmission(id, confirmedTombstoneGeneration) != Result.OK) {
       return replica;
     }

@@ -1,8 +1,10 @@
 package io.puffinwal.server.report;
 
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.ClientGroup;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.SecurityFindings;
 import io.puffinwal.server.lifecycle.KeptCopies;
@@ -38,7 +40,8 @@ public record NodeCheckHandler(
 
   private void verifyDiskAndRespond(
       Session session, long requestId, List<String> unavailableServers) {
-    Runnable sendResponse = () -> session.respond(requestId, createCheck(unavailableServers));
+    Runnable sendResponse =
+        () -> session.respond(requestId, createCheck(session, unavailableServers));
     if (store.isVerifyingFiles()) {
       sendResponse.run();
     } else {
@@ -46,8 +49,7 @@ public record NodeCheckHandler(
     }
   }
 
-  private NodeCheck createCheck(List<String> unavailableServers) {
-
+  private NodeCheck createCheck(Session session, List<String> unavailableServers) {
     return new NodeCheck(
         machineId,
         metadataStore.isConnected(),
@@ -57,7 +59,20 @@ public record NodeCheckHandler(
         listUnreadablePartitions(),
         keptCopies.listPaths(),
         clients.get(),
-        failedLinks.get());
+        failedLinks.get(),
+        findIncompleteLogName(session));
+  }
+
+  /** Once repair has copied all that it can, such a log is one that no node can complete. */
+  private String findIncompleteLogName(Session session) {
+    return table.getPartitions().stream()
+        .filter(Partition::isVoter)
+        .flatMap(partition -> partition.getIncompleteReplicas().stream().limit(1))
+        .map(replica -> replica.getId().name())
+        .filter(name -> session.getRights().isAllowed(MessageType.Right.READ, name))
+        .findFirst()
+        .map(LogName::toString)
+        .orElse("");
   }
 
   private List<Integer> listUnreadablePartitions() {

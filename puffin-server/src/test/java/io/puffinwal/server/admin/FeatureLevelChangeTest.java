@@ -77,6 +77,7 @@ final class FeatureLevelChangeTest {
         List.of(),
         List.of(),
         clients,
-        List.of());
+        List.of(),
+        "");
   }
 }

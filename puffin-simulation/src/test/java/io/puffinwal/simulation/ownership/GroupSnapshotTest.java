@@ -47,6 +47,20 @@ class GroupSnapshotTest extends GroupScenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void fullNodesAcceptTheSnapshotThatLetsTheGroupTruncate() {
+    SimulatedMember member = simulation.startMember("only", 0, List.of(LOG_NAME));
+    member.isFailing = (callback, _) -> callback == StateMethod.WRITE_SNAPSHOT;
+    simulation.runMillis(10_000);
+    simulation.fillNodes(simulation.cluster.listNodes(), 1000);
+
+    member.isFailing = (_, _) -> false;
+    simulation.runMillis(10_000);
+
+    assertThat(simulation.getRange(LOG_NAME).startSequenceInclusive()).isPositive();
+    simulation.expandNodes();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void logKeepsServingIfItsSnapshotExceedsTheHeap() {
     SimulatedMember member = simulation.startMember("only", 0, List.of(LOG_NAME));
     member.isFailing =

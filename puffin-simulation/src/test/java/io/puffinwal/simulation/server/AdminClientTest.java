@@ -71,7 +71,8 @@ class AdminClientTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of()));
+                List.of(),
+                ""));
 
     assertThat(HealthEvaluator.evaluate(poll).causes())
         .extracting(HealthCause::kind)
@@ -93,7 +94,8 @@ class AdminClientTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of()));
+                List.of(),
+                ""));
     poll.checks()
         .put(
             "b1",
@@ -106,7 +108,8 @@ class AdminClientTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of()));
+                List.of(),
+                ""));
     poll.checks()
         .put(
             "c0",
@@ -119,7 +122,8 @@ class AdminClientTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of()));
+                List.of(),
+                ""));
     poll.checks()
         .put(
             "c1",
@@ -132,7 +136,8 @@ class AdminClientTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of()));
+                List.of(),
+                ""));
 
     HealthReport report = HealthEvaluator.evaluate(poll);
 

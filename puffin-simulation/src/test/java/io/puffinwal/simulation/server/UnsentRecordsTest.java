@@ -10,6 +10,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
+import io.puffinwal.protocol.message.Delete;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.replica.NodeMetrics;
@@ -17,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A faulty writer sends every second record of a segment to one voter, and announces all as
@@ -61,15 +61,20 @@ class UnsentRecordsTest {
     assertThat(changeNode(ChangeNode.Operation.REMOVE)).isInstanceOf(ClusterStateResponse.class);
   }
 
+  /** The voters cannot tell unsent records from ones that only the destroyed node holds. */
   @Test
-  @ExpectedToFail(
-      value = "The voters cannot tell unsent records from ones that only the missing node holds",
-      withExceptions = AssertionError.class)
-  void destroyedNodeIsRemoved() {
+  void destroyedNodeIsRemovedOnceTheNamedLogIsDeleted() {
     cluster.runFor(Duration.ofSeconds(30));
     cluster.killNode(firstVoterId);
     changeNode(ChangeNode.Operation.DRAIN);
     cluster.runFor(Duration.ofSeconds(60));
+    assertThat(changeNode(ChangeNode.Operation.REMOVE)).asString().contains("log=ledger");
+
+    for (int zoneIndex = 0; zoneIndex < 3; zoneIndex++) {
+      new RawClient(cluster.getNode(getVoterId(zoneIndex)), "writer")
+          .sendRequest(2, new Delete(SEGMENT_ID));
+    }
+    cluster.runFor(Duration.ofSeconds(10));
 
     assertThat(changeNode(ChangeNode.Operation.REMOVE)).isInstanceOf(ClusterStateResponse.class);
   }
