@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FlowControl {
   /** Takes the bytes of all principals beyond {@link #MAX_PRINCIPAL_COUNT}. */
-  static final String OTHER_PRINCIPALS = "(other)";
+  private static final String OTHER_PRINCIPALS = "(other)";
 
-  static final int MAX_PRINCIPAL_COUNT = 100;
+  private static final int MAX_PRINCIPAL_COUNT = 100;
 
   /** Live appends are not read while the journal is this far behind. */
   private static final int MAX_APPEND_BACKLOG_BYTES = 8 << 20;
@@ -106,7 +106,7 @@ public final class FlowControl {
 
   /** Returns the bytes that each principal's appends have added to the journal. */
   public Map<String, Long> listAppendedBytes() {
-    Map<String, Long> bytesByPrincipal = new LinkedHashMap<>();
+    Map<String, Long> bytesByPrincipal = new HashMap<>(Map.of(OTHER_PRINCIPALS, 0L));
     counterByPrincipal.forEach(
         (principal, counter) -> bytesByPrincipal.put(principal, counter.byteCount));
     return bytesByPrincipal;

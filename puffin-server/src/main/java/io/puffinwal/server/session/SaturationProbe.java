@@ -14,6 +14,8 @@ final class SaturationProbe {
   /** Half of the default latency below which no disk counts as slow. */
   private static final long SLOW_COMMIT_NANOS = Duration.ofMillis(5).toNanos();
 
+  private static final long SATURATED_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
   /** The first result must precede the controller's stall timeout. */
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -109,7 +111,7 @@ final class SaturationProbe {
     // A single slow probe may have waited behind a background write.
     long latencyNanos = isSaturated ? probeNanos : Math.min(probeNanos, lastProbeNanos);
     lastProbeNanos = probeNanos;
-    intervalNanos = Math.max(MIN_INTERVAL_NANOS, INTERVAL_FACTOR * latencyNanos);
+    intervalNanos = Math.max(isSaturated ? SATURATED_INTERVAL_NANOS : MIN_INTERVAL_NANOS, INTERVAL_FACTOR * latencyNanos);
     if (isSaturated) {
       saturationEndNanos = nowNanos + intervalNanos + RESULT_LIFETIME_NANOS;
     }

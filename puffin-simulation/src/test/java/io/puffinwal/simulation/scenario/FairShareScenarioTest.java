@@ -60,7 +60,7 @@ class FairShareScenarioTest extends Scenario {
                 few.sumCommittedBytes() - fewStartBytes, many.sumCommittedBytes() - manyStartBytes))
         .allMatch(byteCount -> byteCount > 0.45 * DISK_BYTES_PER_SECOND);
     assertThat(getVoter(ZONE_A).getGauges().appendedBytesByPrincipal())
-        .containsOnlyKeys("analytics", "archive");
+        .containsOnlyKeys("analytics", "archive", "(other)");
   }
 
   private void assertIsolation(Flood flood) {
