@@ -166,7 +166,7 @@ public interface LogStore {
   boolean isFull();
 
   /**
-   * Returns true if the store is full or about to be, but only because its garbage has not been
+   * Returns true if the store is full or about to be, but only because much garbage has not been
    * reclaimed yet.
    */
   boolean isAwaitingReclamation();

@@ -111,7 +111,10 @@ final class SaturationProbe {
     // A single slow probe may have waited behind a background write.
     long latencyNanos = isSaturated ? probeNanos : Math.min(probeNanos, lastProbeNanos);
     lastProbeNanos = probeNanos;
-    intervalNanos = Math.max(isSaturated ? SATURATED_INTERVAL_NANOS : MIN_INTERVAL_NANOS, INTERVAL_FACTOR * latencyNanos);
+    intervalNanos =
+        Math.max(
+            isSaturated ? SATURATED_INTERVAL_NANOS : MIN_INTERVAL_NANOS,
+            INTERVAL_FACTOR * latencyNanos);
     if (isSaturated) {
       saturationEndNanos = nowNanos + intervalNanos + RESULT_LIFETIME_NANOS;
     }

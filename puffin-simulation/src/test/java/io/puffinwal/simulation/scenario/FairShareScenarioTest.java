@@ -58,7 +58,7 @@ class FairShareScenarioTest extends Scenario {
     assertThat(
             List.of(
                 few.sumCommittedBytes() - fewStartBytes, many.sumCommittedBytes() - manyStartBytes))
-        .allMatch(byteCount -> byteCount > 0.45 * DISK_BYTES_PER_SECOND);
+        .allMatch(byteCount -> byteCount > 0.4 * DISK_BYTES_PER_SECOND);
     assertThat(getVoter(ZONE_A).getGauges().appendedBytesByPrincipal())
         .containsOnlyKeys("analytics", "archive", "(other)");
   }

@@ -71,7 +71,7 @@ final class Compactor {
 
   boolean isAwaitingReclamation() {
     return getUsedBytesWithoutPass() >= policy.getThrottleLimitBytes()
-        && context.table().getLiveBytes() + residualGarbageBytes < policy.getSoftLimitBytes();
+        && context.table().getLiveBytes() + residualGarbageBytes < policy.getNearlyFullBytes();
   }
 
   /** Returns the used space without the output of the current pass, which has its own reserve. */
