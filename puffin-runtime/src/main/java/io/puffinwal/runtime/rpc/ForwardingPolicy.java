@@ -4,9 +4,6 @@ import java.util.List;
 
 /** Selects the paths of {@link CallChannel}s. */
 public interface ForwardingPolicy {
-  /** Up to this many nodes per zone, a connection to each costs no more than forwarding. */
-  int MAX_DIRECT_NODES_PER_ZONE = 3;
-
   /** Returns true if calls to the node justify a connection of their own. */
   default boolean prefersDirect(String nodeId, String zone) {
     return true;

@@ -25,6 +25,9 @@ import java.util.function.Supplier;
  * of its zone and of its partitions, and the latter forward its other calls. Not thread-safe.
  */
 final class PeerTopology implements ChannelListener {
+  /** With so few, nearly every node shares a partition with this one. */
+  private static final int MAX_DIRECT_NODES_PER_ZONE = 3;
+
   private static final int FORWARDER_COUNT = 2;
 
   private final String nodeId;
@@ -97,8 +100,7 @@ final class PeerTopology implements ChannelListener {
     Map<String, Integer> nodeCountByZone = new HashMap<>();
     largeZones.clear();
     for (NodeInfo node : state.nodes().values()) {
-      if (nodeCountByZone.merge(node.zone(), 1, Integer::sum)
-          > ForwardingPolicy.MAX_DIRECT_NODES_PER_ZONE) {
+      if (nodeCountByZone.merge(node.zone(), 1, Integer::sum) > MAX_DIRECT_NODES_PER_ZONE) {
         largeZones.add(node.zone());
       }
     }

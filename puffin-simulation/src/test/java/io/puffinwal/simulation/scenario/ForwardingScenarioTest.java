@@ -2,6 +2,7 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.client.internal.cluster.ForwardingSettings;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.MessageType;
@@ -167,6 +168,17 @@ class ForwardingScenarioTest extends Scenario {
     assertThat(handshakes.getCount()).isZero();
   }
 
+  @RepeatedTest(1)
+  void defaultClientForwardsToAZoneOfSeventeenNodes() {
+    expectsProgress = false;
+    startZones(17);
+    SimulatedClient client = super.startClient();
+
+    openAll(client, listLogs(40));
+
+    assertThat(listConnections(client)).hasSizeLessThanOrEqualTo(15);
+  }
+
   @RepeatedTest(2)
   void clusterAtLevel5DoesNotForward() {
     cluster =
@@ -185,6 +197,17 @@ class ForwardingScenarioTest extends Scenario {
 
     assertThat(forwards.getCount()).isZero();
     assertThat(listConnections(client)).hasSizeGreaterThan(20);
+  }
+
+  /** By default a zone must have more nodes to count as large. */
+  @Override
+  SimulatedClient startClient() {
+    ForwardingSettings defaults = ForwardingSettings.DEFAULT;
+    return cluster.startClient(
+        ZONE_A,
+        builder ->
+            builder.setForwarding(
+                LARGE_ZONE_NODE_COUNT - 1, defaults.homeNodeCount(), defaults.idleTimeout()));
   }
 
   private void startZones(int nodesPerZone) {

@@ -1,6 +1,5 @@
 package io.puffinwal.client.internal.cluster;
 
-import io.puffinwal.runtime.rpc.ForwardingPolicy;
 import java.time.Duration;
 
 /**
@@ -12,6 +11,10 @@ import java.time.Duration;
  */
 public record ForwardingSettings(
     int maxDirectNodesPerZone, int homeNodeCount, Duration idleTimeout) {
+  /**
+   * Forwarding triples a mass takeover's messages on the nodes, so it starts only where a client
+   * would exceed about a hundred connections (journal/forwarding.md).
+   */
   public static final ForwardingSettings DEFAULT =
-      new ForwardingSettings(ForwardingPolicy.MAX_DIRECT_NODES_PER_ZONE, 2, Duration.ofSeconds(10));
+      new ForwardingSettings(16, 2, Duration.ofSeconds(10));
 }
