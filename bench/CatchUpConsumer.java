@@ -1,3 +1,5 @@
+import io.puffinwal.client.ConsumerEvent;
+import io.puffinwal.ownership.ConsumerGroup;
 import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
@@ -10,7 +12,7 @@ import org.HdrHistogram.Recorder;
 //   write LOG_COUNT RATE SKEW
 //     Registers the consumer, and appends until its input ends. Each input line names the phase
 //     that has ended, whose append latency it prints.
-//   read LOG_COUNT
+//   read LOG_COUNT single|group
 //     Verifies and commits records until all logs are less than a second behind.
 // A record starts with its scheduled System.nanoTime(), so both must run on one machine.
 
@@ -33,8 +35,14 @@ void main(String[] args) {
       List<LogWriter> writers = opens.toList().stream().map(CompletableFuture::join).toList();
       IO.println("openedLogCount=" + logCount);
       writeLogs(writers, Long.parseLong(args[2]), Double.parseDouble(args[3]));
+    } else if (args[2].equals("group")) {
+      try (var group = ConsumerGroup.createBuilder(client, CONSUMER, PREFIX).joinGroup().join()) {
+        readLogs(group::pollEvents, group::commitEvents, logCount);
+      }
     } else {
-      readLogs(client, logCount);
+      try (var consumer = client.openConsumer(CONSUMER, PREFIX).join()) {
+        readLogs(consumer::pollPages, consumer::commitPages, logCount);
+      }
     }
   }
 }
@@ -101,45 +109,45 @@ void printPhases(Recorder latencies) {
   isStopped = true;
 }
 
-void readLogs(PuffinClient client, int logCount) {
+/** The time starts with the first event, so it excludes the start of the JVM and of a group. */
+<E extends ConsumerEvent> void readLogs(
+    Function<Duration, CompletableFuture<List<E>>> poll, Consumer<List<E>> commit, int logCount) {
   long[] sequences = new long[logCount];
   var currentLogs = new BitSet();
-  long recordCount = 0;
+  List<Long> countsBySecond = new ArrayList<>();
+  List<E> events = poll.apply(Duration.ofMinutes(1)).join();
   Duration startCpuTime = getCpuTime();
   long startNanos = System.nanoTime();
-  long reportNanos = startNanos + SECOND_NANOS;
-  List<Long> countsBySecond = new ArrayList<>(List.of(0L));
-  try (var consumer = client.openConsumer(CONSUMER, PREFIX).join()) {
-    while (currentLogs.cardinality() < logCount) {
-      List<LogPage> pages = consumer.pollPages(Duration.ofSeconds(1)).join();
-      long pollNanos = System.nanoTime();
-      for (LogPage page : pages) {
+  for (; currentLogs.cardinality() < logCount; events = poll.apply(Duration.ofSeconds(1)).join()) {
+    long pollNanos = System.nanoTime();
+    while (countsBySecond.size() <= (pollNanos - startNanos) / SECOND_NANOS) {
+      countsBySecond.add(0L);
+    }
+    for (E event : events) {
+      if (event instanceof LogPage page) {
         int index = Integer.parseInt(page.logName(), PREFIX.length(), page.logName().length(), 10);
         page.records().forEach(record -> verifyRecord(index, sequences[index]++, record));
-        recordCount += page.records().size();
-        if (pollNanos - ByteBuffer.wrap(page.records().getLast().payload()).getLong() < SECOND_NANOS) {
+        countsBySecond.addLast(countsBySecond.removeLast() + page.records().size());
+        long scheduledNanos = ByteBuffer.wrap(page.records().getLast().payload()).getLong();
+        if (pollNanos - scheduledNanos < SECOND_NANOS) {
           currentLogs.set(index);
         }
       }
-      consumer.commitPages(pages);
-      for (; pollNanos >= reportNanos; reportNanos += SECOND_NANOS) {
-        countsBySecond.add(recordCount);
-      }
     }
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
-    IO.println(
-        "megabytesBySecond="
-            + IntStream.range(1, countsBySecond.size())
-                .mapToObj(end -> (countsBySecond.get(end) - countsBySecond.get(end - 1)) / 1000)
-                .toList());
-    IO.println(
-        "catch-up: verifiedCount=%d seconds=%.1f megabytesPerSecond=%.0f cpuSeconds=%.1f"
-            .formatted(
-                recordCount,
-                seconds,
-                recordCount * RECORD_BYTES / 1e6 / seconds,
-                getCpuTime().minus(startCpuTime).toMillis() / 1e3));
+    commit.accept(events);
   }
+  double seconds = (System.nanoTime() - startNanos) / 1e9;
+  long recordCount = Arrays.stream(sequences).sum();
+  IO.println(
+      "megabytesBySecond="
+          + countsBySecond.stream().map(count -> count * RECORD_BYTES / 1_000_000).toList());
+  IO.println(
+      "catch-up: verifiedCount=%d seconds=%.1f megabytesPerSecond=%.0f cpuSeconds=%.1f"
+          .formatted(
+              recordCount,
+              seconds,
+              recordCount * RECORD_BYTES / 1e6 / seconds,
+              getCpuTime().minus(startCpuTime).toMillis() / 1e3));
 }
 
 Duration getCpuTime() {

@@ -19,6 +19,7 @@ def run_measurement(arguments: list[str]) -> None:
     add_flag("--skew", type=float, default=2, help="1 is uniform; default: %(default)s")
     add_flag("--backlog-seconds", type=float, default=45, help="default: %(default)s")
     add_flag("--node-capacity", default="12GiB", help="default: %(default)s")
+    add_flag("--group", action="store_true", help="run the consumer as the one instance of a group")
     add_flag("--consumer-option", action="append", default=[], help="a JVM option of the consumer")
     options = parser.parse_args(arguments)
     with start_cluster(options, "--node-capacity", options.node_capacity) as cluster:
@@ -33,8 +34,9 @@ def run_measurement(arguments: list[str]) -> None:
         for phase in ("warm-up", "before"):
             time.sleep(options.backlog_seconds / 2)
             end_phase(phase)
+        mode = "group" if options.group else "single"
         require_success(
-            cluster.start_client(SOURCE, "read", options.logs, jvm_options=options.consumer_option)
+            cluster.start_client(SOURCE, "read", options.logs, mode, jvm_options=options.consumer_option)
         )
         end_phase("during")
         writer.stdin.close()
