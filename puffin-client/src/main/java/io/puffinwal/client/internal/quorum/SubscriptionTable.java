@@ -11,7 +11,11 @@ import java.util.function.Consumer;
 
 /**
  * Watches the connections of all subscriptions of one event loop. A silent connection costs one
- * ping at a time, however many subscriptions it has. Not thread-safe.
+ * ping at a time, however many subscriptions it has.
+ *
+ * <p>Moving a connection's subscriptions is work for two nodes, and can itself make their pings
+ * late. Each silence that has ended subscriptions therefore doubles the silence that the
+ * connection's next ones tolerate. Not thread-safe.
  */
 public final class SubscriptionTable implements Watcher {
   /** A request that a node answers with pushes. */
@@ -26,6 +30,33 @@ public final class SubscriptionTable implements Watcher {
   /** Bounds the pings of a client that follows logs on many nodes. They then take turns. */
   private static final int MAX_PINGS_PER_TICK = 4;
 
+  /** The tolerated silence after the first loss, beyond that of an unresponsive channel. */
+  private static final int MIN_TOLERATED_TICKS = 4;
+
+  /** A channel disconnects after about this long in any case. */
+  private static final int MAX_TOLERATED_TICKS = 128;
+
+  /** The tolerated silence halves after this long without a late ping. */
+  private static final int DECAY_TICKS = 200;
+
+  /** The recent late pings of one channel. */
+  private static final class Silence {
+    int toleratedTicks;
+    int silentTicks;
+    int responsiveTicks;
+
+    /** Returns true if nothing is left to remember. */
+    boolean advanceTick(boolean isResponsive) {
+      silentTicks = isResponsive ? 0 : silentTicks + 1;
+      responsiveTicks = isResponsive ? responsiveTicks + 1 : 0;
+      if (responsiveTicks > 0 && responsiveTicks % DECAY_TICKS == 0) {
+        toleratedTicks /= 2;
+      }
+      return toleratedTicks < MIN_TOLERATED_TICKS;
+    }
+  }
+
+  private final Map<NodeChannel, Silence> silenceByChannel = new LinkedHashMap<>();
   private int nextPingIndex;
   private final Map<NodeChannel, Set<Subscription>> subscriptionsByChannel = new LinkedHashMap<>();
 
@@ -48,15 +79,13 @@ public final class SubscriptionTable implements Watcher {
       // Pushes are not responses, so the channel would otherwise send only its keepalive.
       channels.get(nextPingIndex).expectMessage();
     }
+    silenceByChannel
+        .entrySet()
+        .removeIf(entry -> entry.getValue().advanceTick(entry.getKey().isResponsive()));
     for (NodeChannel channel : channels) {
       channel.markNeeded();
       if (!channel.isResponsive()) {
-        // The answer to a ping may be queued behind a large push.
-        notifySubscriptions(
-            channel,
-            channel.isReceivingMessage()
-                ? Subscription::handleSlowChannel
-                : Subscription::handleChannelLoss);
+        handleUnresponsiveChannel(channel);
       }
     }
   }
@@ -64,6 +93,23 @@ public final class SubscriptionTable implements Watcher {
   @Override
   public void handleReconnect(NodeChannel channel) {
     notifySubscriptions(channel, Subscription::handleChannelLoss);
+  }
+
+  private void handleUnresponsiveChannel(NodeChannel channel) {
+    if (channel.isReceivingMessage()) {
+      // The answer to a ping may be queued behind a large push.
+      notifySubscriptions(channel, Subscription::handleSlowChannel);
+    } else if (channel.getLastFailure() != null) {
+      notifySubscriptions(channel, Subscription::handleChannelLoss);
+    } else {
+      Silence silence = silenceByChannel.computeIfAbsent(channel, key -> new Silence());
+      if (silence.silentTicks >= silence.toleratedTicks) {
+        silence.toleratedTicks =
+            Math.max(
+                MIN_TOLERATED_TICKS, Math.min(MAX_TOLERATED_TICKS, 2 * silence.toleratedTicks));
+        notifySubscriptions(channel, Subscription::handleChannelLoss);
+      }
+    }
   }
 
   private void notifySubscriptions(NodeChannel channel, Consumer<Subscription> handler) {
