@@ -88,9 +88,10 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
     this.subscriber = subscriber;
     retainedSubscriber = subscriber instanceof RetainedSubscriber retained ? retained : null;
     nextSequence = startSequence;
-    prefetcher =
-        new PagePrefetcher(
-            service, name, this, isTailing ? SchedulingGroup.TAIL : SchedulingGroup.BULK);
+    // A consumer's backlog can be hours long, and must not take precedence over takeovers' replays.
+    SchedulingGroup group =
+        isTailing && retainedSubscriber == null ? SchedulingGroup.TAIL : SchedulingGroup.BULK;
+    prefetcher = new PagePrefetcher(service, name, this, group);
     follower = isTailing ? new TailFollower(service, name, scope, this) : null;
   }
 
