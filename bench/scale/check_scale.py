@@ -60,7 +60,9 @@ def compute_figures(phases: dict[str, dict]) -> dict[str, float]:
         "startPingsPerClient": compute_rate(opens, ("writer",), "PING") * opens["seconds"] / client_count,
         "idlePeerPingsPerNode": peer_rates["PING"] / node_count,
         "idlePeerQueriesPerNode": peer_rates["GET_STATUS"] / node_count,
-        "cursorRequestsPerRecord": compute_rate(load, ("consumer",), "STORE_CURSORS") / record_rate,
+        "cursorRequestsPerRecord": sum(
+            compute_rate(load, ("consumer",), name) for name in ("STORE_CURSORS", "STORE_CURSOR_BATCH")
+        ) / record_rate,
         "idleMessagesPerClient": compute_rate(idle, ("writer", "reader")) / client_count,
         "writerConnectionsPerClient": count_connections(load, "writer") / client_count,
         "readerConnectionsPerClient": count_connections(load, "reader") / client_count,

@@ -32,6 +32,8 @@ public record EncodedRequest(@Field(1) byte[] bytes) {
           FETCH_TAIL,
           LIST_METADATA_LOGS,
           STORE_CURSORS,
+          STORE_CURSOR_BATCH,
+          LIST_SEGMENT_STATES,
           RESET_CONSUMERS,
           GET_RELEASE_LIMITS,
           GET_TIME ->

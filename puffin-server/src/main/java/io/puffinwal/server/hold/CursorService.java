@@ -1,5 +1,11 @@
 package io.puffinwal.server.hold;
 
+import java.util.ArrayList;
+import io.puffinwal.protocol.message.StoreCursorBatch;
+import io.puffinwal.protocol.message.StoreCursorBatchResponse;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
@@ -60,6 +66,7 @@ public final class CursorService {
   public void start(Dispatcher dispatcher) {
     collector.start();
     dispatcher.register(MessageType.STORE_CURSORS, StoreCursors.class, this::handleStoreCursors);
+    dispatcher.register(MessageType.STORE_CURSOR_BATCH, StoreCursorBatch.class, this::handleBatch);
     dispatcher.register(
         MessageType.GET_RELEASE_LIMITS,
         GetReleaseLimits.class,
@@ -109,28 +116,70 @@ public final class CursorService {
   }
 
   private void handleStoreCursors(Session session, long requestId, StoreCursors request) {
+    Message answer = findImmediateAnswer(session, request);
+    if (answer != null) {
+      session.respond(requestId, answer);
+      return;
+    }
+    RequestScope scope = session.openRequest(requestId);
+    if (scope != null) {
+      new CursorWrite(request, isMigration(session), scope, response -> session.respond(requestId, response))
+          .scheduleWrite();
+    }
+  }
+
+  private void handleBatch(Session session, long requestId, StoreCursorBatch batch) {
+    List<StoreCursors> requests = batch.requests();
+    int cursorCount = requests.stream().mapToInt(request -> Math.max(1, request.cursors().size())).sum();
+    if (cursorCount == 0 || cursorCount > StoreCursorBatch.MAX_CURSOR_COUNT) {
+      throw new InvalidRequestException(
+          "A batch must have 1 to %d cursors: cursorCount=%d".formatted(StoreCursorBatch.MAX_CURSOR_COUNT, cursorCount));
+    }
+    List<@Nullable Message> immediateAnswers = new ArrayList<>();
+    requests.forEach(request -> immediateAnswers.add(findImmediateAnswer(session, request)));
+    RequestScope scope = session.openRequest(requestId);
+    if (scope == null) {
+      return;
+    }
+    SortedMap<Integer, StoreCursorBatchResponse.Answer> answerByIndex = new TreeMap<>();
+    for (int index = 0; index < requests.size(); index++) {
+      int answerIndex = index;
+      Consumer<Message> onAnswer =
+          answer -> {
+            answerByIndex.put(answerIndex, StoreCursorBatchResponse.Answer.of(answer));
+            if (answerByIndex.size() == requests.size()) {
+              scope.close();
+              session.respond(requestId, new StoreCursorBatchResponse(List.copyOf(answerByIndex.values())));
+            }
+          };
+      Message answer = immediateAnswers.get(index);
+      if (answer != null) {
+        onAnswer.accept(answer);
+      } else {
+        new CursorWrite(requests.get(index), isMigration(session), new RequestScope(), onAnswer).scheduleWrite();
+      }
+    }
+  }
+
+  /** Returns null if {@code request} is valid and allowed, and needs a write. */
+  private @Nullable Message findImmediateAnswer(Session session, StoreCursors request) {
     Partition partition = table.getPartition(request.partition());
     ConsumerRegistration consumer =
         context.cluster().getState().consumers().findById(request.consumerId());
     if (consumer == null) {
       Result result =
           request.consumerId() == 0 && request.cursors().isEmpty() ? Result.OK : Result.DELETED;
-      session.respond(requestId, createResponse(partition, result));
-      return;
+      return createResponse(partition, result);
     }
-    boolean isMigration =
-        session.isPeer() && session.getRights().isAllowed(MessageType.Right.PEER, null);
-    Failure refusal = isMigration ? null : ConsumerAccess.checkUse(session, consumer);
-    if (refusal != null) {
-      session.respond(requestId, refusal);
-      return;
+    Failure refusal = isMigration(session) ? null : ConsumerAccess.checkUse(session, consumer);
+    if (refusal == null) {
+      validateCursors(request, consumer);
     }
-    validateCursors(request, consumer);
-    RequestScope scope = session.openRequest(requestId);
-    if (scope != null) {
-      new CursorWrite(request, isMigration, scope, response -> session.respond(requestId, response))
-          .scheduleWrite();
-    }
+    return refusal;
+  }
+
+  private static boolean isMigration(Session session) {
+    return session.isPeer() && session.getRights().isAllowed(MessageType.Right.PEER, null);
   }
 
   /** Executes a request of this node's migration of consumers. */

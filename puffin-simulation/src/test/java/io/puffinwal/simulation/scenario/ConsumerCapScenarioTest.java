@@ -217,7 +217,7 @@ class ConsumerCapScenarioTest extends ConsumerScenario {
     SimulatedConsumer consumer = openConsumer(startClient());
     SimulatedWriter writer = openWriter();
     suspendRepair();
-    dropMessages(matchType(MessageType.STORE_CURSORS).and(matchReceiverZones(ZONE_C)));
+    dropMessages(matchCursorRequests().and(matchReceiverZones(ZONE_C)));
 
     for (int round = 1; round <= 5; round++) {
       commitRecords(writer, 2 * CAP_RECORD_COUNT);

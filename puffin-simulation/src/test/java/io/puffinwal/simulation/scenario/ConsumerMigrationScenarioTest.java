@@ -137,7 +137,7 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
     stopClusterWithFormat2Consumer();
     HeldMessages copies =
         recordMessages(
-            matchType(MessageType.STORE_CURSORS)
+            matchCursorRequests()
                 .and(delivery -> delivery.sender().getHost().isStorageNode()));
     cluster.listNodes().forEach(SimulatedNode::start);
     SimulatedConsumer consumer = openConsumer(startClient());

@@ -92,6 +92,24 @@ class ConsumerProgressScenarioTest extends DirectClientScenario {
     assertThat(pollSequence(consumer, 0, 1, TIMEOUT)).hasSize(1);
   }
 
+  @RepeatedTest(2)
+  void commitSendsOneRequestToEachNode() {
+    startCluster(createSettings(1).withPartitionCount(32));
+    PuffinClient client = connectClient();
+    LogConsumer consumer = openFeed(client);
+    appendToLogs(client, 100, 1);
+    List<LogPage> pages = pollSequence(consumer, 0, 100, TIMEOUT);
+    HeldMessages requests = recordMessages(matchCursorRequests());
+
+    waitForResult(consumer.commitPages(pages));
+    runMillis(100);
+
+    assertThat(requests.getCount()).isEqualTo(3);
+    assertThat(waitForResult(client.listConsumerCursors("feed")))
+        .hasSize(100)
+        .allMatch(cursor -> cursor.sequence() == 1);
+  }
+
   @RepeatedTest(SEED_COUNT)
   void failsWithoutLogsIfItLosesTheRightToReadItsPrefix() {
     checkRevocation(MessageType.Right.READ, "lacks the right READ for logPrefix=ledger/");
@@ -140,7 +158,7 @@ class ConsumerProgressScenarioTest extends DirectClientScenario {
     LogConsumer consumer = openFeed(connectClient());
     List<LogPage> pages = pollSequence(consumer, 0, 1, TIMEOUT);
 
-    dropMessages(matchType(MessageType.STORE_CURSORS));
+    dropMessages(matchCursorRequests());
 
     assertThatThrownBy(() -> waitForResult(consumer.commitPages(pages)))
         .hasMessageContaining("request timed out");

@@ -280,7 +280,7 @@ class ConsumerScenarioTest extends ConsumerScenario {
         dropMessages(matchType(MessageType.LIST_METADATA_LOGS).and(matchSender(client)));
     SimulatedConsumer stale = openConsumer(client);
     Runnable allowConfirmation =
-        dropMessages(matchType(MessageType.STORE_CURSORS).and(matchSender(client)));
+        dropMessages(matchCursorRequests().and(matchSender(client)));
     waitForValue(startClient().dropConsumer(getFeed()));
     SimulatedConsumer successor = openConsumer(startClient());
     waitForValue(successor.commitPages(pollUntil(successor, 3)));
@@ -336,7 +336,7 @@ class ConsumerScenarioTest extends ConsumerScenario {
         Stream.generate(() -> openConsumer(startClient())).limit(4).toList();
     List<List<LogPage>> pages = instances.stream().map(instance -> pollUntil(instance, 3)).toList();
     HeldMessages requests =
-        recordMessages(matchType(MessageType.STORE_CURSORS).or(matchType(MessageType.SEAL)));
+        recordMessages(matchCursorRequests().or(matchType(MessageType.SEAL)));
 
     IntStream.range(0, 4)
         .mapToObj(index -> instances.get(index).commitPages(pages.get(index)))

@@ -134,7 +134,7 @@ class RecordReleaseScenarioTest extends ConsumerScenario {
             matchSender(writer.getClient())
                 .and(
                     matchType(MessageType.LIST_METADATA_LOGS)
-                        .or(matchType(MessageType.STORE_CURSORS))
+                        .or(matchCursorRequests())
                         .or(matchType(MessageType.GET_STATUS))));
 
     waitForValue(writer.truncateLog(3));

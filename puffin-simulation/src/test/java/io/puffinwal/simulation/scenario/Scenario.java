@@ -248,6 +248,11 @@ abstract class Scenario {
     return matchType(MessageType.GET_TIME).or(matchType(MessageType.GET_STATUS));
   }
 
+  /** R26: the requests that store cursors or confirm the registry, alone or in a batch. */
+  static Predicate<Delivery> matchCursorRequests() {
+    return matchType(MessageType.STORE_CURSORS).or(matchType(MessageType.STORE_CURSOR_BATCH));
+  }
+
   static Predicate<Delivery> matchSender(SimulatedClient client) {
     return delivery -> delivery.sender() == client.getProcess();
   }

@@ -1,5 +1,8 @@
 package io.puffinwal.client.internal.consumer;
 
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.puffinwal.runtime.rpc.CallChannel;
 import io.puffinwal.client.ConsumerExpiredException;
 import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.RequestRefusedException;
@@ -30,6 +33,7 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
   private final Runnable onQuorum;
   private int refusingZones;
   private boolean acceptsPartialRegistry;
+  private @Nullable CursorBatcher batcher;
 
   /** A voter accepts only once it holds {@code minStateVersion}. */
   CursorCall(
@@ -104,6 +108,22 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
   @Override
   protected Message createRequest(int zoneIndex) {
     return request;
+  }
+
+  /** Like {@link #start}, and shares the requests with the other calls of {@code newBatcher}. */
+  void startInBatch(CursorBatcher newBatcher) {
+    batcher = newBatcher;
+    start();
+  }
+
+  @Override
+  protected void transmitRequest(
+      CallChannel channel, Message message, Duration timeout, Consumer<Message> callback) {
+    if (batcher == null) {
+      super.transmitRequest(channel, message, timeout, callback);
+    } else {
+      batcher.sendRequest(channel, request, timeout, callback);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.quorum;
 
+import java.util.function.Consumer;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.CallScheduler;
 import io.puffinwal.client.internal.cluster.ClusterView;
@@ -106,6 +107,12 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
   /** Returns false if {@code response} is damaged and must be requested again. */
   protected boolean isIntact(R response) {
     return true;
+  }
+
+  /** Sends one voter's request. A subclass may combine it with those of other calls. */
+  protected void transmitRequest(
+      CallChannel channel, Message request, Duration requestTimeout, Consumer<Message> callback) {
+    channel.requestInOrder(request, requestTimeout, callback);
   }
 
   /** Sends the requests. A voter that is not responsive gets its own once it is. */
@@ -242,7 +249,8 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
         throw new IllegalStateException(
             "Request would bypass the confirmed connection: type=" + request.getType());
       }
-      channel.requestInOrder(
+      transmitRequest(
+          channel,
           request,
           timeout.multipliedBy(1L << Math.min(slot.failureCount, MAX_TIMEOUT_DOUBLINGS)),
           response -> {
