@@ -1,11 +1,5 @@
 package io.puffinwal.server.hold;
 
-import java.util.ArrayList;
-import io.puffinwal.protocol.message.StoreCursorBatch;
-import io.puffinwal.protocol.message.StoreCursorBatchResponse;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
@@ -17,6 +11,8 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ReleaseLimits;
 import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.StoreCursorBatch;
+import io.puffinwal.protocol.message.StoreCursorBatchResponse;
 import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.StoreCursorsResponse;
 import io.puffinwal.protocol.metadatalog.Archive;
@@ -33,10 +29,14 @@ import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -123,17 +123,23 @@ public final class CursorService {
     }
     RequestScope scope = session.openRequest(requestId);
     if (scope != null) {
-      new CursorWrite(request, isMigration(session), scope, response -> session.respond(requestId, response))
+      new CursorWrite(
+              request,
+              isMigration(session),
+              scope,
+              response -> session.respond(requestId, response))
           .scheduleWrite();
     }
   }
 
   private void handleBatch(Session session, long requestId, StoreCursorBatch batch) {
     List<StoreCursors> requests = batch.requests();
-    int cursorCount = requests.stream().mapToInt(request -> Math.max(1, request.cursors().size())).sum();
+    int cursorCount =
+        requests.stream().mapToInt(request -> Math.max(1, request.cursors().size())).sum();
     if (cursorCount == 0 || cursorCount > StoreCursorBatch.MAX_CURSOR_COUNT) {
       throw new InvalidRequestException(
-          "A batch must have 1 to %d cursors: cursorCount=%d".formatted(StoreCursorBatch.MAX_CURSOR_COUNT, cursorCount));
+          "A batch must have 1 to %d cursors: cursorCount=%d"
+              .formatted(StoreCursorBatch.MAX_CURSOR_COUNT, cursorCount));
     }
     List<@Nullable Message> immediateAnswers = new ArrayList<>();
     requests.forEach(request -> immediateAnswers.add(findImmediateAnswer(session, request)));
@@ -149,14 +155,16 @@ public final class CursorService {
             answerByIndex.put(answerIndex, StoreCursorBatchResponse.Answer.of(answer));
             if (answerByIndex.size() == requests.size()) {
               scope.close();
-              session.respond(requestId, new StoreCursorBatchResponse(List.copyOf(answerByIndex.values())));
+              session.respond(
+                  requestId, new StoreCursorBatchResponse(List.copyOf(answerByIndex.values())));
             }
           };
       Message answer = immediateAnswers.get(index);
       if (answer != null) {
         onAnswer.accept(answer);
       } else {
-        new CursorWrite(requests.get(index), isMigration(session), new RequestScope(), onAnswer).scheduleWrite();
+        new CursorWrite(requests.get(index), isMigration(session), new RequestScope(), onAnswer)
+            .scheduleWrite();
       }
     }
   }

@@ -137,8 +137,7 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
     stopClusterWithFormat2Consumer();
     HeldMessages copies =
         recordMessages(
-            matchCursorRequests()
-                .and(delivery -> delivery.sender().getHost().isStorageNode()));
+            matchCursorRequests().and(delivery -> delivery.sender().getHost().isStorageNode()));
     cluster.listNodes().forEach(SimulatedNode::start);
     SimulatedConsumer consumer = openConsumer(startClient());
     waitForValue(consumer.commitPages(pollUntil(consumer, 6)));

@@ -279,8 +279,7 @@ class ConsumerScenarioTest extends ConsumerScenario {
     Runnable allowListing =
         dropMessages(matchType(MessageType.LIST_METADATA_LOGS).and(matchSender(client)));
     SimulatedConsumer stale = openConsumer(client);
-    Runnable allowConfirmation =
-        dropMessages(matchCursorRequests().and(matchSender(client)));
+    Runnable allowConfirmation = dropMessages(matchCursorRequests().and(matchSender(client)));
     waitForValue(startClient().dropConsumer(getFeed()));
     SimulatedConsumer successor = openConsumer(startClient());
     waitForValue(successor.commitPages(pollUntil(successor, 3)));
@@ -335,8 +334,7 @@ class ConsumerScenarioTest extends ConsumerScenario {
     List<SimulatedConsumer> instances =
         Stream.generate(() -> openConsumer(startClient())).limit(4).toList();
     List<List<LogPage>> pages = instances.stream().map(instance -> pollUntil(instance, 3)).toList();
-    HeldMessages requests =
-        recordMessages(matchCursorRequests().or(matchType(MessageType.SEAL)));
+    HeldMessages requests = recordMessages(matchCursorRequests().or(matchType(MessageType.SEAL)));
 
     IntStream.range(0, 4)
         .mapToObj(index -> instances.get(index).commitPages(pages.get(index)))

@@ -18,6 +18,13 @@ public final class ReadWindow {
 
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
+  /**
+   * The tolerated delay of a client that has a consumer and rarely commits, as a group's heartbeats
+   * do. The least latency of one or two commits filters no jitter, and a consumer that is held at
+   * the least window never catches up (journal/consumer-catch-up.md).
+   */
+  private static final long SPARSE_TARGET_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
   private final int minBytes;
   private int windowBytes;
 
@@ -30,6 +37,9 @@ public final class ReadWindow {
   private long intervalEndNanos = Long.MIN_VALUE;
   private long intervalLatencyNanos;
   private long intervalPageBytes;
+  private long lastCommitNanos;
+  private long meanCommitGapNanos;
+  private int consumerCount;
 
   /** The window never falls below {@code minBytes}, whatever the latency. */
   public ReadWindow(int minBytes) {
@@ -39,6 +49,9 @@ public final class ReadWindow {
 
   /** Records the time from sending a frame to its commit. */
   public synchronized void recordCommit(long latencyNanos, long nowNanos) {
+    long gapNanos = hasRecentCommit(nowNanos) ? nowNanos - lastCommitNanos : MIN_INTERVAL_NANOS;
+    meanCommitGapNanos += (gapNanos - meanCommitGapNanos) / 16;
+    lastCommitNanos = nowNanos;
     if (!hasRecentCommit(nowNanos)) {
       baseLatencyNanos = latencyNanos;
       minBaseLatencyNanos = latencyNanos;
@@ -53,6 +66,14 @@ public final class ReadWindow {
     intervalEndNanos = nowNanos + Math.max(MIN_INTERVAL_NANOS, 3 * baseLatencyNanos);
     intervalLatencyNanos = latencyNanos;
     intervalPageBytes = 0;
+  }
+
+  public synchronized void addConsumer() {
+    consumerCount++;
+  }
+
+  public synchronized void removeConsumer() {
+    consumerCount--;
   }
 
   public synchronized void recordPage(int sizeBytes) {
@@ -84,8 +105,9 @@ public final class ReadWindow {
       long excessNanos = baseLatencyNanos - minBaseLatencyNanos - TARGET_DELAY_NANOS;
       baseLatencyNanos -= Math.max(0, excessNanos) / 4;
     }
+    boolean isSparse = consumerCount > 0 && meanCommitGapNanos > MIN_INTERVAL_NANOS / 2;
     long changeBytes =
-        delayNanos > TARGET_DELAY_NANOS
+        delayNanos > (isSparse ? SPARSE_TARGET_DELAY_NANOS : TARGET_DELAY_NANOS)
             ? -windowBytes / 4
             : Math.min(intervalPageBytes - windowBytes / 32, windowBytes / 4);
     windowBytes = (int) Math.max(minBytes, Math.min(Read.WINDOW_BYTES, windowBytes + changeBytes));

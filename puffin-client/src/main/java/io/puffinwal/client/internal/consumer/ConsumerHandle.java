@@ -107,6 +107,8 @@ final class ConsumerHandle
   /** Completes the open's {@code future}. */
   void start(CompletableFuture<? super ConsumerHandle> future) {
     dispatcher.registerCall(this);
+    cluster.getReadWindow().addConsumer();
+    readScope.addEndListener(cluster.getReadWindow()::removeConsumer);
     cluster.addWatcher(this);
     handleStateChange();
     if (!future.complete(this)) {

@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Combines the cursor requests that one task sends to the same node. Each partition still counts its
- * own quorum. Not thread-safe.
+ * Combines the cursor requests that one task sends to the same node. Each partition still counts
+ * its own quorum. Not thread-safe.
  */
 final class CursorBatcher {
   private static final class Batch {
@@ -66,7 +66,9 @@ final class CursorBatcher {
       channel.requestInOrder(batch.requests.get(0), batch.timeout, batch.callbacks.get(0));
     } else {
       channel.requestInOrder(
-          new StoreCursorBatch(batch.requests), batch.timeout, response -> passAnswers(batch, response));
+          new StoreCursorBatch(batch.requests),
+          batch.timeout,
+          response -> passAnswers(batch, response));
     }
   }
 
@@ -80,7 +82,8 @@ final class CursorBatcher {
       Message failure =
           response instanceof Failure
               ? response
-              : Failure.ofUnavailable("invalid answer to a cursor batch: type=" + response.getType());
+              : Failure.ofUnavailable(
+                  "invalid answer to a cursor batch: type=" + response.getType());
       batch.callbacks.forEach(callback -> callback.accept(failure));
     }
   }

@@ -1,8 +1,5 @@
 package io.puffinwal.client.internal.consumer;
 
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.puffinwal.runtime.rpc.CallChannel;
 import io.puffinwal.client.ConsumerExpiredException;
 import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.RequestRefusedException;
@@ -17,7 +14,10 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.StoreCursorsResponse;
+import io.puffinwal.runtime.rpc.CallChannel;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

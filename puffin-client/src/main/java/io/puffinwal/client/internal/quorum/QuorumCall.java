@@ -1,6 +1,5 @@
 package io.puffinwal.client.internal.quorum;
 
-import java.util.function.Consumer;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.CallScheduler;
 import io.puffinwal.client.internal.cluster.ClusterView;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

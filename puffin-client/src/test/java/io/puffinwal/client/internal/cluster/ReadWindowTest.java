@@ -94,6 +94,38 @@ final class ReadWindowTest {
         .isGreaterThan(Read.WINDOW_BYTES / 2);
   }
 
+  /** Busy disks delay the five heartbeats per second of a consumer group, and no page does. */
+  @Test
+  void jitterOfSparseCommitsDoesNotLimitAConsumer() {
+    window.addConsumer();
+    Random random = new Random(1);
+    long sumBytes = 0;
+    for (int index = 0; index < 100; index++) {
+      long nowNanos = index * 200_000_000L;
+      long jitterNanos = (long) (20e6 * random.nextExponential());
+      window.recordCommit(2_000_000 + (index < 5 ? 0 : jitterNanos), nowNanos);
+      window.recordPage(10 * window.getWindowBytes(nowNanos));
+      sumBytes += window.getWindowBytes(nowNanos);
+    }
+
+    assertThat(sumBytes / 100).isGreaterThan(Read.WINDOW_BYTES * 3 / 4);
+  }
+
+  /** The link carries 10 MB/s, so a full window would delay a commit by 0.8 s. */
+  @ParameterizedTest
+  @CsvSource({"200, 180", "1, 70"})
+  void consumerStillLimitsTheQueueOfASlowLink(int commitGapMillis, int maxQueueMillis) {
+    window.addConsumer();
+    for (long millis = 0; millis < 2 * PHASE_MILLIS; millis += commitGapMillis) {
+      long nowNanos = millis * 1_000_000L;
+      long queueNanos = millis == 0 ? 0 : 100L * window.getWindowBytes(nowNanos);
+      window.recordCommit(2_000_000 + queueNanos, nowNanos);
+      window.recordPage(10_000 * commitGapMillis);
+
+      assertThat(queueNanos).isLessThan(maxQueueMillis * 1_000_000L);
+    }
+  }
+
   @Test
   void shrinksWhileUnused() {
     recordUndelayedCommits(0, 10);
