@@ -12,15 +12,18 @@ One ping that was 200 ms late ended every subscription of its connection. A subs
 
 ## Change
 
-`SubscriptionTable` remembers each silence that has ended subscriptions. The connection's next ones tolerate 0.2 s more, then 0.4 s, and so on up to 6.4 s, and that halves after every 10 s without a late ping.
+`SubscriptionTable` remembers each silence that has ended subscriptions. The connection's next ones tolerate 0.4 s more, then 1.6 s, and then 6.4 s, and that halves after every minute without a late ping.
 A closed connection still ends them at once, and so does a connection's first silence, so the failover from a healthy node that dies is unchanged.
 
-| Third and fourth round, two seeds | Before | After |
+| Third and fourth round, two seeds | Before | First version |
 |---|---|---|
 | Slow: time until all records are delivered, s | 27.9, 25.6, 10.0, 0.08 | 1.0, 0.007, 0.008, 0.9 |
 | Slow: watches per round | 4,393, 3,867, 2,060, 0 | 2, 0, 88, 0 |
 | Stalling: time, s | 4.8 to 6.5 | 0.4 to 1.0 |
 | Stalling: subscriptions per round | 13,600 to 16,700 | 10 to 88 |
+
+The first version started at 0.2 s, doubled, and halved after 10 s. Each of three connections then had to lose its subscriptions three or four times, and one seed exceeded the test's limit of watches after an unrelated change.
+The guess that it forgot too soon was not enough: with a memory of a minute, 10 of 20 seeds exceeded the limit. With the larger steps as well, none of 20 does.
 
 The price: a node that stalls repeatedly keeps its subscribers for longer, so their records wait for the stall instead of moving.
 

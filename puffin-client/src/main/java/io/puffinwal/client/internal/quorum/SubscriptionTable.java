@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * ping at a time, however many subscriptions it has.
  *
  * <p>Moving a connection's subscriptions is work for two nodes, and can itself make their pings
- * late. Each silence that has ended subscriptions therefore doubles the silence that the
+ * late. Each silence that has ended subscriptions therefore quadruples the silence that the
  * connection's next ones tolerate. Not thread-safe.
  */
 public final class SubscriptionTable implements Watcher {
@@ -31,13 +31,16 @@ public final class SubscriptionTable implements Watcher {
   private static final int MAX_PINGS_PER_TICK = 4;
 
   /** The tolerated silence after the first loss, beyond that of an unresponsive channel. */
-  private static final int MIN_TOLERATED_TICKS = 4;
+  private static final int MIN_TOLERATED_TICKS = 8;
 
   /** A channel disconnects after about this long in any case. */
   private static final int MAX_TOLERATED_TICKS = 128;
 
-  /** The tolerated silence halves after this long without a late ping. */
-  private static final int DECAY_TICKS = 200;
+  /**
+   * The tolerated silence halves after a minute without a late ping. Each tombstone generation
+   * causes a burst of queries, so a shorter memory would be lost between two of them.
+   */
+  private static final int DECAY_TICKS = 1200;
 
   /** The recent late pings of one channel. */
   private static final class Silence {
@@ -106,7 +109,7 @@ public final class SubscriptionTable implements Watcher {
       if (silence.silentTicks >= silence.toleratedTicks) {
         silence.toleratedTicks =
             Math.max(
-                MIN_TOLERATED_TICKS, Math.min(MAX_TOLERATED_TICKS, 2 * silence.toleratedTicks));
+                MIN_TOLERATED_TICKS, Math.min(MAX_TOLERATED_TICKS, 4 * silence.toleratedTicks));
         notifySubscriptions(channel, Subscription::handleChannelLoss);
       }
     }
