@@ -144,3 +144,6 @@ The simulation of false statements stays, as an expected failure. Cursors take 1
 
 The design's most complete form is commit 9b88d48b, which also protects the snapshots of owner groups. Whoever returns to it should let the *application* hold the position, as that commit does with
 `LogWriter.containsPosition`: both rounds broke it where a stream had to guess the history of records that the application had read elsewhere.
+
+An owner group would need no history number for that: the epoch and the open time of a state's last record, compared with the entry of the next owner's open, caught the lost snapshot and the lost standby at level 5 in that commit.
+It was left out because it adds public API for a fault beyond the model, so both cases stay in KI-210. That commit's test of a truncation inside a batch is now KI-240.

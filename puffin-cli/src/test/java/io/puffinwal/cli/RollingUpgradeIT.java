@@ -51,6 +51,7 @@ class RollingUpgradeIT extends CommandClusterFixture {
     restartZones(Release.CURRENT.version());
     // The old release must read what new nodes and a new client have written at its level.
     assertThat(startRecorder("5s").waitFor()).isZero();
+    verifyImportRefusal();
     runner.selectRelease(oldRelease);
     restartZones(PREVIOUS_VERSION);
     runner.selectCurrentRelease();
@@ -92,6 +93,23 @@ class RollingUpgradeIT extends CommandClusterFixture {
     assertThat(status.get("nodes").findValuesAsText("version"))
         .containsExactly(version, version, version);
     assertThat(status.get("featureLevel").asInt()).isEqualTo(Release.MIN_FEATURE_LEVEL);
+  }
+
+  /** The single record would be accepted at level 5, and the batch after it would not. */
+  private void verifyImportRefusal() throws Exception {
+    String export =
+        """
+        {"log":"imported","sequence":0,"epoch":1,"payloadBase64":"YQ=="}
+        {"log":"imported","sequence":1,"epoch":1,"batchSize":2,"payloadBase64":"Yg=="}
+        {"log":"imported","sequence":2,"epoch":1,"batchSize":2,"batchIndex":1,"payloadBase64":"Yw=="}
+        """;
+    assertThat(
+            runner
+                .runCommand("log import - --accept-unverified", export)
+                .assertExitCode(1)
+                .stderr())
+        .contains("A restore needs feature level 6");
+    assertThat(runner.runSuccessfully("log list").stdout()).doesNotContain("imported");
   }
 
   private void verifyTimestamps() throws Exception {

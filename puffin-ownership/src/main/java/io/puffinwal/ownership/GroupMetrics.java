@@ -15,7 +15,7 @@ import java.time.Duration;
  * @param takeoverCount how often it has started to serve a log
  * @param failureCount how often it has discarded a state because of an exception or a timeout
  * @param snapshotCount the snapshots that it has saved
- * @param snapshotFailureCount those that it failed to write or save
+ * @param snapshotFailureCount how often it has failed to write or save one, or to truncate after it
  */
 public record GroupMetrics(
     int memberCount,

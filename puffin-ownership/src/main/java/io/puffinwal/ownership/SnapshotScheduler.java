@@ -1,5 +1,7 @@
 package io.puffinwal.ownership;
 
+import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.io.IOException;
@@ -49,7 +51,7 @@ final class SnapshotScheduler<S extends LogState> {
 
   void start() {
     // The previous owner may have stopped between its snapshot and its truncation.
-    scheduleTruncation(savedEndSequence);
+    scheduleTruncation(savedEndSequence, TRUNCATION_DELAY_NANOS);
     checkThreshold();
   }
 
@@ -86,7 +88,7 @@ final class SnapshotScheduler<S extends LogState> {
         saved -> {
           host.snapshotCount.increment();
           savedEndSequence = endSequence;
-          scheduleTruncation(endSequence);
+          scheduleTruncation(endSequence, TRUNCATION_DELAY_NANOS);
           stop();
           allowNextSnapshot();
         },
@@ -106,19 +108,31 @@ final class SnapshotScheduler<S extends LogState> {
     checkThreshold();
   }
 
-  private void scheduleTruncation(long startSequence) {
+  private void scheduleTruncation(long startSequence, long delayNanos) {
     if (startSequence > writer.getStartSequence()) {
       scope.schedule(
-          TRUNCATION_DELAY_NANOS,
+          delayNanos,
           () ->
               scope.handleResult(
                   writer.truncateLog(startSequence),
                   truncated -> {},
-                  failure -> {
-                    if (startSequence == savedEndSequence) {
-                      scheduleTruncation(startSequence);
-                    }
-                  }));
+                  failure -> handleTruncationFailure(startSequence, failure)));
+    }
+  }
+
+  private void handleTruncationFailure(long startSequence, Throwable cause) {
+    // The worker handles the end of the ownership.
+    if (cause instanceof FencedException || cause instanceof ClosedException) {
+      return;
+    }
+    LOG.error(
+        "Cannot truncate a log after its snapshot: log={} startSequence={}",
+        writer.getName(),
+        startSequence,
+        cause);
+    host.snapshotFailureCount.increment();
+    if (startSequence == savedEndSequence) {
+      scheduleTruncation(startSequence, RETRY_DELAY_NANOS);
     }
   }
 }

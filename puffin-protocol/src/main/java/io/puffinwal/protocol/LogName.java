@@ -16,6 +16,7 @@ public final class LogName implements Comparable<LogName> {
   public static final char REGISTER_SEPARATOR = 0x1f;
 
   private static final byte[] SNAPSHOT_PREFIX = "_snapshots/".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] GROUP_PREFIX = "_groups/".getBytes(StandardCharsets.UTF_8);
 
   private final byte[] bytes;
   private final long hash;
@@ -80,6 +81,11 @@ public final class LogName implements Comparable<LogName> {
   public boolean startsWith(byte[] prefix) {
     return prefix.length <= bytes.length
         && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
+  /** Returns true for a log that {@code puffin-ownership} keeps for itself. */
+  public boolean isInternal() {
+    return isSnapshotLog() || startsWith(GROUP_PREFIX);
   }
 
   public boolean isRegister() {

@@ -1,7 +1,5 @@
 package io.puffinwal.protocol.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
@@ -32,10 +30,6 @@ public record ConsumerRegistration(
     boolean isExpired,
     long format2Id,
     ConsumerFlags flags) {
-  /** The logs that {@code puffin-ownership} keeps for itself. */
-  private static final List<byte[]> INTERNAL_PREFIXES =
-      List.of("_groups/".getBytes(UTF_8), "_snapshots/".getBytes(UTF_8));
-
   // The bits of one byte. Below feature level 6, only the first is ever set.
   private static final int IS_EXPIRED = 1;
   private static final int INCLUDES_INTERNAL_LOGS = 2;
@@ -71,9 +65,7 @@ public record ConsumerRegistration(
   public boolean holdsLog(LogName log) {
     return !isExpired
         && name.followsLog(log)
-        && (!name.logPrefix().isEmpty()
-            || flags.includesInternalLogs()
-            || INTERNAL_PREFIXES.stream().noneMatch(log::startsWith));
+        && (!name.logPrefix().isEmpty() || flags.includesInternalLogs() || !log.isInternal());
   }
 
   /** Returns this registration, or its next revision if {@code newFlags} add a flag. */

@@ -9,7 +9,7 @@ import java.util.Map;
  * The limits that a running node reloads. The longest matching prefix applies.
  *
  * @param maxBytesByPrefix the retained bytes of each log, as positive values; the empty prefix
- *     matches every log
+ *     matches every log that is not {@linkplain LogName#isInternal internal}
  * @param maxHeldShare the share of a node that one consumer may hold, or 0 without a cap
  */
 public record RetentionLimits(
@@ -37,7 +37,8 @@ public record RetentionLimits(
       return 0;
     }
     String text = name.toString();
-    int matchLength = -1;
+    // A snapshot log holds two snapshots during a save, and could free neither at a limit.
+    int matchLength = name.isInternal() ? 0 : -1;
     long limitBytes = 0;
     for (Map.Entry<String, Long> limit : maxBytesByPrefix.entrySet()) {
       if (limit.getKey().length() > matchLength && text.startsWith(limit.getKey())) {

@@ -22,9 +22,6 @@ class GroupLivenessTest {
   private final GroupSimulation simulation = new GroupSimulation(1, 1, 4);
 
   @Test
-  @ExpectedToFail(
-      value = "A coordinator that cannot read evicts no member, and is not replaced",
-      withExceptions = AssertionError.class)
   void logsFailOverAlthoughTheCoordinatorReceivesNoLargePackets() {
     simulation.workload.payloadBytes = 2 * MTU_BYTES;
     simulation.workload.start(Duration.ofMillis(100));
@@ -40,9 +37,6 @@ class GroupLivenessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A snapshot log must hold two snapshots, and a save waits at its limit",
-      withExceptions = AssertionError.class)
   void appendsContinueIfASnapshotIsSmallerThanTheLimitPerLog() {
     simulation.cluster.setRetentionLimits(new RetentionLimits(Map.of("", 24L << 20), 0));
     simulation.snapshotPaddingBytes = 20 << 20;

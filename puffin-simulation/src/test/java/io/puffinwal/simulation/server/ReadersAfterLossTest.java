@@ -85,6 +85,29 @@ class ReadersAfterLossTest extends LossFixture {
     assertTakeoverFails(standbys.getFirst(), isDropping);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Only the lost entry makes a truncation read the record at its point",
+      withExceptions = AssertionError.class)
+  void truncationInsideABatchIsRefusedAfterTheLossOfTheEntryThatAnnouncedIt() {
+    startCluster(1, 2);
+    String name = findLog(0);
+    openConsumer(name).close();
+    PuffinClient client = createClient();
+    LogWriter writer = openInPartition(client, 1, name);
+    loseWrites(
+        0,
+        () -> {
+          waitForResult(writer.appendBatch(List.of(new byte[1], new byte[1])));
+          client.close();
+        });
+
+    LogWriter successor = waitForResult(createClient().openWriter(name));
+
+    assertThatThrownBy(() -> waitForResult(successor.truncateLog(2)))
+        .hasMessageContaining("inside a batch");
+  }
+
   /** Both histories grant epoch 2. */
   @Test
   void standbyFailsIfAnotherOpenerHasItsEpoch() {

@@ -60,7 +60,7 @@ final class HeartbeatWriter {
           session = new Session(writer);
           session.start();
         },
-        this::handleFailure);
+        this::handleOpenFailure);
   }
 
   /** Sends a heartbeat before the next periodic one if it has news for the coordinator. */
@@ -89,11 +89,20 @@ final class HeartbeatWriter {
     }
   }
 
-  private void handleFailure(Throwable cause) {
+  private void handleOpenFailure(Throwable cause) {
     if (!hasOpened || cause instanceof ClosedException) {
       listener.handleFatalFailure(cause);
-    } else if (cause instanceof FencedException) {
+    } else {
+      handleFailure(cause);
+    }
+  }
+
+  private void handleFailure(Throwable cause) {
+    if (cause instanceof FencedException) {
       reopenIfUnused(-1);
+    } else if (cause instanceof ClosedException) {
+      // The client is closed, or the log has lost heartbeats. Only the open distinguishes that.
+      start();
     } else {
       LOG.warn("Cannot write heartbeats: log={} cause={}", logName, cause.getMessage());
       scope.schedule(context.drawDelayNanos(context.getHeartbeatIntervalNanos()), this::start);
