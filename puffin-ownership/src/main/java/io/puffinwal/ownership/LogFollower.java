@@ -87,6 +87,7 @@ final class LogFollower<S extends LogState> {
     cancelStream();
     writer = openedWriter;
     onReplayed = callback;
+    watchReads();
     advance();
   }
 
@@ -123,9 +124,6 @@ final class LogFollower<S extends LogState> {
       PageSubscriber subscriber =
           new PageSubscriber(scope, this::applyPage, this::handleStreamFailure);
       stream = subscriber;
-      if (writer != null) {
-        watchReplay(subscriber);
-      }
       (writer == null
               ? host.client.openReader(logName).tailRecords(nextSequence)
               : writer.replayRecords(nextSequence))
@@ -140,16 +138,16 @@ final class LogFollower<S extends LogState> {
    * The client's timeout starts only in a read's turn, so a process that can read nothing would
    * spend one timeout on each of its logs.
    */
-  private void watchReplay(PageSubscriber replay) {
-    long pageCount = host.replayedPageCount.sum();
+  private void watchReads() {
+    long pageCount = host.countReadPages();
     scope.schedule(
         REPLAY_TIMEOUT.toNanos(),
         () -> {
-          if (!replay.equals(stream)) {
-            return;
-          }
-          if (host.replayedPageCount.sum() > pageCount) {
-            watchReplay(replay);
+          boolean isReading =
+              stream != null
+                  || (isLoading && host.settings.snapshotStore() instanceof LogSnapshotStore);
+          if (!isReading || host.countReadPages() > pageCount) {
+            watchReads();
           } else {
             onFailure.accept(
                 new UnavailableException(

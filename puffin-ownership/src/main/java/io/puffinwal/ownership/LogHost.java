@@ -93,6 +93,12 @@ final class LogHost<S extends LogState> implements Worker.Factory {
     return end;
   }
 
+  /** Counts the pages of takeovers and of the default store's snapshots. Thread-safe. */
+  long countReadPages() {
+    return replayedPageCount.sum()
+        + (settings.snapshotStore() instanceof LogSnapshotStore store ? store.getPageCount() : 0);
+  }
+
   /** Calls the snapshot store, which is application code and may block. Thread-safe. */
   <T extends @Nullable Object> CompletableFuture<T> callStore(Supplier<CompletableFuture<T>> call) {
     CompletableFuture<T> result =

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Keeps each snapshot as one message, whose tag is its end sequence, in a log of its own.
@@ -42,6 +43,7 @@ final class LogSnapshotStore implements SnapshotStore {
   private final PuffinClient client;
   private final String prefix;
   private final Executor executor;
+  private final LongAdder pageCount = new LongAdder();
 
   /** {@code executor} copies the snapshots, which would delay the client's I/O threads. */
   LogSnapshotStore(PuffinClient client, String groupName, Executor executor) {
@@ -87,6 +89,11 @@ final class LogSnapshotStore implements SnapshotStore {
                   ? completedFuture(Optional.empty())
                   : failedFuture(cause);
             });
+  }
+
+  /** Returns the number of pages that loads have read. */
+  long getPageCount() {
+    return pageCount.sum();
   }
 
   /** A name that would be too long is replaced by its digest. */
@@ -147,11 +154,13 @@ final class LogSnapshotStore implements SnapshotStore {
           .readRecords(nextSequence, last.record().sequence(), PAGE_BYTES)
           .thenComposeAsync(
               (List<LogRecord> records) -> {
+                pageCount.increment();
                 records.forEach(record -> assembler.addRecord(record.payload()));
                 return readChunks(reader, assembler, nextSequence + records.size(), last);
               },
               executor);
     }
+    pageCount.increment();
     Message message = assembler.addRecord(last.record().payload());
     if (message == null) {
       throw new IllegalStateException("Snapshot lacks a record: log=" + reader.getName());

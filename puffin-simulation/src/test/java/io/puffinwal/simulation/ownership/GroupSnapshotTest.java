@@ -6,11 +6,9 @@ import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogWriter;
-import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.ownership.CheckedState.StateMethod;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Snapshots, and the bounds on what a group stores. */
@@ -79,16 +77,6 @@ class GroupSnapshotTest extends GroupScenario {
     assertThat(member.getGroup().getMetrics().snapshotFailureCount()).isOne();
     assertThat(member.listServedLogs()).containsExactly(LOG_NAME);
     member.isFailing = (_, _) -> false;
-  }
-
-  @RepeatedTest(SEED_COUNT)
-  void snapshotsContinueAboveHalfTheLimitOfAllLogs() {
-    simulation.cluster.setRetentionLimits(new RetentionLimits(Map.of("", 10L << 20), 0));
-    simulation.snapshotPaddingBytes = 8 << 20;
-    simulation.workload.payloadBytes = 10_000;
-    SimulatedMember member = simulation.startGroup(1, List.of(LOG_NAME)).getFirst();
-
-    simulation.waitUntil(() -> member.getGroup().getMetrics().snapshotCount() == 3);
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * and a moving unit counts for its successor.
  */
 final class Balancer {
-  /** A member takes part in no further move while this many of its items are moving. */
-  static final int MAX_MOVING_ITEM_COUNT = 16;
+  /**
+   * A member takes part in no further move while this many of its items are moving. Moves that run
+   * together wait for each other's opens (journal/owner-group-measurements.md).
+   */
+  static final int MAX_MOVING_ITEM_COUNT = 4;
 
   /** Loads that differ by a smaller factor are balanced. */
   private static final double OWNER_TOLERANCE = 1.05;
@@ -128,21 +132,25 @@ final class Balancer {
   private final UnitLayout layout;
   private final FailureHistory failures;
   private final PlanTimer timer;
+  private final LongPredicate isReleaseSlow;
   private final Random random;
   private final Map<Integer, Member> memberById = new LinkedHashMap<>();
   private final List<Unit> units = new ArrayList<>();
 
+  /** A unit that matches {@code isReleaseSlow} only waits, and so delays no further move. */
   Balancer(
       AssignmentTable table,
       UnitLayout layout,
       FailureHistory failures,
       PlanTimer timer,
+      LongPredicate isReleaseSlow,
       RandomGenerator random,
       long nowNanos) {
     this.table = table;
     this.layout = layout;
     this.failures = failures;
     this.timer = timer;
+    this.isReleaseSlow = isReleaseSlow;
     this.random = new Random(random.nextLong());
     table
         .getMembers()
@@ -214,12 +222,14 @@ final class Balancer {
   private void countLoad(Unit unit) {
     Member owner = memberById.get(unit.assignment.ownerId());
     Member successor = memberById.get(unit.assignment.successorId());
+    int movingCount =
+        unit.assignment.isMoving() && !isReleaseSlow.test(unit.key) ? unit.getSize() : 0;
     if (owner != null) {
       (successor == null ? owner : successor).addLoad(unit, 1);
-      owner.movingCount += unit.assignment.isMoving() ? unit.getSize() : 0;
+      owner.movingCount += movingCount;
     }
     if (successor != null) {
-      successor.movingCount += unit.getSize();
+      successor.movingCount += movingCount;
     }
   }
 

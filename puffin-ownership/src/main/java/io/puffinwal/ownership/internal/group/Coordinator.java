@@ -83,6 +83,9 @@ final class Coordinator implements MemberMonitor.Listener {
           if (!tableWriter.isStalled(0)) {
             lagTracker.advanceClock(context.getHeartbeatIntervalNanos());
           }
+          if (lagTracker.isUnheard(context.self())) {
+            handleLag(context.self());
+          }
           updatePlan();
           tableWriter.writeHeartbeat();
         });

@@ -23,6 +23,8 @@ final class Planner {
   /** An owner that has not released a unit by then is fenced. */
   private static final long RELEASE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final long SLOW_RELEASE_NANOS = Duration.ofMillis(200).toNanos();
+
   /** A group without owners waits at most this long for further members. */
   private static final long MAX_STARTUP_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -170,7 +172,8 @@ final class Planner {
     UnitLayout current = updateLayout();
     if (current != null && (hasOwner || hasStarted())) {
       isStarting = false;
-      new Balancer(table, current, failures, timer, random, nowNanos).assignUnits();
+      new Balancer(table, current, failures, timer, this::isReleaseSlow, random, nowNanos)
+          .assignUnits();
     }
     removeDrainedMembers();
   }
@@ -222,6 +225,13 @@ final class Planner {
       deadlineByUnit.put(unitKey, deadline);
     }
     return timer.hasPassed(deadline.getValue());
+  }
+
+  private boolean isReleaseSlow(long unitKey) {
+    Map.Entry<MoveStep, Long> deadline = deadlineByUnit.get(unitKey);
+    return deadline != null
+        && deadline.getKey().isReleasing()
+        && timer.hasPassed(deadline.getValue() - RELEASE_TIMEOUT_NANOS + SLOW_RELEASE_NANOS);
   }
 
   /** Returns null while the catalog of a member is unknown, as after a change of coordinator. */

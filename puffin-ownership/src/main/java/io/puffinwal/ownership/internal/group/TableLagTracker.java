@@ -17,6 +17,7 @@ final class TableLagTracker {
     long tableSequence = Long.MIN_VALUE;
     long changeNanos;
     long heartbeatNanos;
+    long maxLagNanos;
   }
 
   private final Map<Long, Progress> progressByIncarnation = new HashMap<>();
@@ -27,7 +28,7 @@ final class TableLagTracker {
     clockNanos += intervalNanos;
     progressByIncarnation
         .values()
-        .removeIf(progress -> clockNanos - progress.heartbeatNanos > MAX_LAG_NANOS);
+        .removeIf(progress -> clockNanos - progress.heartbeatNanos > progress.maxLagNanos);
   }
 
   void recordHeartbeat(Heartbeat heartbeat) {
@@ -35,16 +36,26 @@ final class TableLagTracker {
         progressByIncarnation.computeIfAbsent(
             heartbeat.member().incarnation(), incarnation -> new Progress());
     progress.heartbeatNanos = clockNanos;
+    progress.maxLagNanos = getMaxLagNanos(heartbeat.member());
     if (progress.tableSequence != heartbeat.tableSequence()) {
       progress.tableSequence = heartbeat.tableSequence();
       progress.changeNanos = clockNanos;
     }
   }
 
+  /** Returns true if no heartbeat of {@code member} has arrived for longer than a tail can lag. */
+  boolean isUnheard(MemberInfo member) {
+    return clockNanos > getMaxLagNanos(member)
+        && !progressByIncarnation.containsKey(member.incarnation());
+  }
+
   boolean isLagging(MemberInfo member) {
     Progress progress = progressByIncarnation.get(member.incarnation());
     return progress != null
-        && progress.heartbeatNanos - progress.changeNanos
-            > Math.max(MAX_LAG_NANOS, member.failureTimeoutNanos());
+        && progress.heartbeatNanos - progress.changeNanos > progress.maxLagNanos;
+  }
+
+  private static long getMaxLagNanos(MemberInfo member) {
+    return Math.max(MAX_LAG_NANOS, member.failureTimeoutNanos());
   }
 }
