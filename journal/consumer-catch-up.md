@@ -38,4 +38,5 @@ The unfinished run probably had the same cause.
 | Tolerate more delay for every client with few commits | Slows a quiet owner's appends during its replays |
 | **Tolerate 100 ms if the client has a consumer and fewer than 100 commits per second** | No other client changes |
 
-Only the last was built. In `ReadWindowTest`, with 20 ms of jitter, the mean window is above three quarters of its maximum, and the queue of the slow link stays below 180 ms. The runs on the idle VM were not repeated with it.
+Only the last was built. In `ReadWindowTest`, with 20 ms of jitter, the mean window rises from 347 KiB to 7,158 KiB, and the queue of the slow link stays below 180 ms. The runs on the idle VM were not repeated with it.
+One run with it on a machine at a load average of 126 averaged 193 MB/s, and stayed above 130 MB/s after its first six seconds.
