@@ -63,6 +63,8 @@ final class FallbackResolver implements InetAddressResolver {
             CompletableFuture.supplyAsync(
                     () -> tryRefresh(name, policy),
                     Thread.ofPlatform().name("dns-refresh").daemon()::start)
+                // A future that completes before its thread has started skips the task.
+                .copy()
                 .completeOnTimeout(false, refreshTimeout.toNanos(), TimeUnit.NANOSECONDS);
       }
       return refresh;

@@ -55,6 +55,21 @@ class FallbackResolverTest {
     answer.complete(FAILURE);
   }
 
+  @Test
+  void refreshesAlthoughTheTimeoutPrecedesTheLookup() throws Exception {
+    var resolver = new FallbackResolver(new ScriptedResolver(), Duration.ZERO);
+
+    for (int index = 1; index <= 200; index++) {
+      String address = "127.0.0." + index;
+      answer = CompletableFuture.completedFuture(address);
+      while (!resolveHost(resolver).equals(address)) {
+        Thread.sleep(1);
+      }
+    }
+
+    assertThat(lookupCount).hasValueGreaterThanOrEqualTo(200);
+  }
+
   private static String resolveHost(FallbackResolver resolver) throws UnknownHostException {
     return resolver
         .lookupByName("zk.test", LookupPolicy.of(LookupPolicy.IPV4))
