@@ -77,6 +77,8 @@ class SecurityRulesTest {
           logPrefix: ledger/audit/
       limits:
         - {logPrefix: "", maxRetainedBytes: 1GiB}
+      quotas:
+        - {logPrefix: "", maxLogsPerNode: 1000}
       audit.directory: audit-log
       audit.capacity: 1MiB
       consumers.maxHeldShare: 25%
@@ -187,7 +189,7 @@ class SecurityRulesTest {
 
   @Test
   void noCutBeforeASectionRemovesTlsFromANodeOffLoopback() {
-    for (String section : List.of("tls\\.|access|limits|  ", "zookeeper\\.tls\\.")) {
+    for (String section : List.of("tls\\.|access|limits|quotas|  ", "zookeeper\\.tls\\.")) {
       String text = COMPLETE_FILE.replaceAll("(?m)^(" + section + ").*\n", "");
 
       assertThatThrownBy(() -> checkFiles(text.replace("admin.useTls: true\n", "")))
