@@ -9,6 +9,7 @@ import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.StoreCursorsResponse;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.SchedulingGroup;
@@ -81,7 +82,7 @@ public final class QuorumRequest {
     for (Member member : membership == null ? List.<Member>of() : membership.members()) {
       Consumer<Message> onResponse =
           response -> {
-            countResponse(member.nodeId(), response);
+            countResponse(member.nodeId(), request, response);
             finishStep();
           };
       if (!member.isVoter()) {
@@ -110,11 +111,15 @@ public final class QuorumRequest {
     }
   }
 
-  private void countResponse(String nodeId, Message response) {
-    if (response instanceof StatusResponse status
+  /** A response of the wrong type is no vote. */
+  private void countResponse(String nodeId, Message request, Message response) {
+    if (request instanceof GetStatus
+        && response instanceof StatusResponse status
         && (status.result() == Result.OK || status.result() == Result.DELETED)) {
       counter.addResponse(nodeId, status.memberId(), status.generation(), response);
-    } else if (response instanceof StoreCursorsResponse stored && stored.result() == Result.OK) {
+    } else if (request instanceof StoreCursors
+        && response instanceof StoreCursorsResponse stored
+        && stored.result() == Result.OK) {
       counter.addResponse(nodeId, stored.memberId(), stored.generation(), response);
     }
   }
