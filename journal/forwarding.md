@@ -50,7 +50,7 @@ Times are p50/p99 in ms. In the zone loss, the other zones' clients open all log
 | | One home node | 7.9/8.8 | 11.1/12.4 | 150/173 | | 14; 61 |
 | 36, 108 | Direct | 7.9/8.6 | 11.0/12.8 | 95/136 | 14,400 | 86; 370 |
 | | Forwarded | 8.2/9.2 | 11.5/13.2 | 243/368 | | 30; 201 |
-| 96, 96 | Direct | 7.7/8.6 | 10.7/11.9 | 34/57 | 12,900 | 197; 337 |
+| 96, 96 | Direct | 7.7/8.6 | 10.7/11.9 | 34/57 | 12,800 | 197; 337 |
 | | Forwarded | 8.1/8.9 | 11.4/12.7 | 100/186 | | 42; 181 |
 
 The hop adds 0.4 ms to one takeover. In a mass takeover the nodes are the bottleneck, and each request costs them six message steps instead of two, on the loops that carry appends. The model charges only for tasks, messages and clock reads, so it overstates that ratio.

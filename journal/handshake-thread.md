@@ -1,6 +1,6 @@
 # TLS handshakes on their own thread
 
-Topic: append-path. Date: 2027-01-10. Result: With a zone down, the second in which a node receives 3,000 handshakes has a p99 of 6 ms instead of 10 to 13.
+Topic: append-path. Date: 2027-01-10. Result: With a zone down, the second in which a node receives 3,000 handshakes has a p99 of 6 to 7 ms instead of 10 to 13.
 
 ## The problem
 
