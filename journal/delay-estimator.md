@@ -1,3 +1,5 @@
+Superseded in part by [flush-spacing](flush-spacing.md): a steady stream waits for a longer deadline.
+
 # One delay estimator, and one flush rule
 
 2027-01-08
