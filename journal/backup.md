@@ -90,3 +90,50 @@ Each of these changes was then tried on the 60 seeds of `RandomBackupTest`:
 | No confirmation before a commit | 5 |
 | No confirmation at the bound of a run | 2 |
 | One listing of the runs instead of two; a base that ends at any run | 0 each, so each got a scripted test |
+
+Another 1,000 seeds, with 26,000 restores, passed.
+
+## Real processes
+
+`LedgerBackupIT` pauses and kills instances, removes the store for a while, and restores the ledger. These further checks were made by hand, once each:
+
+- MinIO on loopback, with two instances: a 14 s pause of MinIO, a pause and a kill of an instance, and compactions. `verify` accepted an earlier head hash, and `read` and `restore` returned all 300,000 records.
+- Retention at an interval of 100 ms, until all 64 shards had a base. The truncated records were gone, the others stayed, and the restore was right.
+- TLS, with exactly the rights that the manual lists.
+- A 15 s outage of the store at 30 MB/s, with a heap of 512 MiB. I had given the buffers a quarter of the heap, and forgotten that a flush of all shards holds each record 3.5 times. The heap reached 511 MiB, with five full collections.
+  With an eighth, and buffers that are allocated at their final size, two runs had one full collection and none.
+
+A review of the verification found a hole that no test had: no hash covers a base, so a forger could present a rewritten history as an expired one. `verify --head` now needs to be told the retention.
+
+## Speed
+
+[The manual](../docs/operate/backup.md#figures) has the command and the present figures. The same benchmark alternated with the version that restored 16 logs at once, with 64 appends in flight each:
+
+| Version | Restore, MB/s | First copy, MB/s | Watermark's age, p99 | Appends' p99 before and with the backup, ms |
+|---|---|---|---|---|
+| 16 logs, 64 in flight | 222, 194, 192 | 325, 609, 483 | 5.7, 3.3, 4.2 s | 11.6 and 13.4; 7.0 and 18.8; 7.8 and 14.6 |
+| 128 logs, 1,024 in flight, and the smaller buffers | 230, 291, 244 | 691, 662, 573 | 4.2, 3.2, 3.3 s | 6.6 and 27.3; 7.0 and 11.0; 7.5 and 15.8 |
+
+A profile had shown the restore's threads waiting for opens and commits. I tried the two changes separately only on a loaded machine, where the noise (7 to 17 s) hid any effect, so their separate gains are unknown.
+Each p99 covers only 8 s. The steady upload path is the same in both versions, so the run with 5.7 s counts against the target of 5 s.
+
+The watermark's median age was either 2.8 s or at least 3.6 s. The likely cause is the phase between the rounds of the two consumers, because an upload waits for both.
+
+**The appends' p99 misses its target of 10%:** it rose by 15% to 317%. I did not find the cause. There are three candidates. All 64 uploads start at the same moment, and can occupy every core of the shared machine for about 2% of each second.
+The node in the instance's zone serves a progress round of 3,000 logs in one burst, besides its pushes. And the phase without the backup came earlier, when the nodes held fewer records.
+
+At the customer's load, 64 uploads, 19 parts of 64 MiB and one receipt per instance make about 90 writes per second. That is a calculation. The confirmations add 32 listings per second, which S3 prices like writes.
+
+## What remains
+
+1. The appends' p99: measure with the instance on other cores, and with a phase without the backup at the end. Then spread the slots' rounds and uploads over the interval, or limit how many uploads compress at once.
+2. Measure with 40,000 and 1,000,000 logs, several instances, and a store with real latency. A progress round queries every idle log, and most snapshot logs are idle. Measure whether compaction keeps up at 200 MB/s per instance.
+3. Start the rounds of the two consumers together, which should save up to 1 s of the watermark's age.
+4. Run real processes with wrong clocks. Only the model has them.
+5. Three paths have only scripted or simulated tests: the restart of a slot after a stale upload, the stop after a false `trust-disks`, and a restore that is killed halfway. No test replaces a node while the backup holds records; that relies on R26's own tests.
+6. Bind a base to the chain, for example by a running hash per log, so that a head hash also proves the records that retention keeps.
+7. Every reader and every takeover lists all runs of a shard: 340 more each day at the customer's load. After a few months that needs an index, or keys in descending order.
+8. Retention never removes earlier timelines, the names of deleted logs, or the last receipt of each stopped instance. `read` does not continue into an earlier timeline.
+9. An instance that alone cannot reach the store keeps its shards until its buffers have been full for five minutes.
+10. The reader needs Java 25, because `puffin-restore` does, and its artifact was not tried outside the build. The format has no checked-in fixture and no fuzzer yet; add the fixture before the release.
+11. An idle backup still writes 64 objects per second.
