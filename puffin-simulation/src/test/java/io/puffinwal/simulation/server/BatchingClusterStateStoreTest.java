@@ -382,6 +382,7 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
 
   @Test
   void dropsLostStateWhoseDecodingOutlastsPromise() {
+    writeFirstSuccessor();
     var backup = metadata.copyValues();
     setControlTaskDuration(Duration.ofMillis(500));
     changeState(state -> state.withController("b0"));
@@ -395,12 +396,13 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
     assertThat(completedCount).isOne();
     runUntilIdle();
 
-    assertThat(store.getLatest().state().version()).isZero();
+    assertThat(store.getLatest().state().version()).isOne();
     assertThat(store.findRefusal()).isEmpty();
   }
 
   @Test
   void appliesLastDeltaThatArrivesDuringDecoding() {
+    writeFirstSuccessor();
     setControlTaskDuration(Duration.ofMillis(200));
     for (String controllerId : List.of("a0", "b0", "c0")) {
       changeState(state -> state.withController(controllerId));
@@ -452,6 +454,13 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
 
     assertThat(store.getState().tombstoneGeneration()).isOne();
     assertThat(store.getState().partitions()).isSameAs(partitions);
+  }
+
+  /** No delta applies to a cluster's first state. */
+  private void writeFirstSuccessor() {
+    changeState(state -> state.withTombstoneGeneration(1));
+    // This ends between two periodic reads.
+    scheduler.runFor(Duration.ofMillis(200));
   }
 
   private void setControlTaskDuration(Duration duration) {
