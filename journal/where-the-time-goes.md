@@ -73,6 +73,8 @@ The machines mostly wait, so cheaper code will not repair this tail. In order of
 
 ## Not explained
 
+[A later reading](late-opens-at-full-load.md) of this run has a likely cause.
+
 The median log was writable after 0.5 s, but nearly every writer's last log after 2.7 to 2.9 s. The run of 0.3 needed 0.48 s. Such an even time suggests a timeout, or one node that every writer waited for.
 It may be a regression. One machine does not show it: with six nodes, nine writers, TLS and 1.5 ms between zones, in three alternating runs each:
 
