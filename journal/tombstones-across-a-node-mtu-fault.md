@@ -1,3 +1,5 @@
+Superseded by [voters-that-peers-report](voters-that-peers-report.md): the controller now removes such a voter.
+
 # One voter that receives no large packets keeps its peers' tombstones
 
 2027-01-10. Open. The attempted fix lost committed records and was reverted.

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * instance lives for one term as controller. Not thread-safe.
  *
  * <p>A node is {@code DOWN} if it is silent, if its disk completes no write, or if it does not
- * store the cluster state. Placement, barriers and joins do not distinguish these causes. A node
- * whose reads stall is only {@code SLOW}, because it can still complete a quorum.
+ * store the cluster state or answer its peers. Placement, barriers and joins do not distinguish
+ * these causes. A node whose reads stall is only {@code SLOW}, because it can still complete a
+ * quorum.
  */
 final class FailureDetector {
   /** At most one in this many nodes of a zone, but at least one, is replaced without delay. */
@@ -49,7 +50,9 @@ final class FailureDetector {
     final VersionLag stored = new VersionLag();
     final VersionLag confirmed = new VersionLag();
 
-    /** True if the node answers, but cannot store a record or the cluster state. */
+    /**
+     * True if the node answers, but not its peers, or cannot store a record or the cluster state.
+     */
     boolean isStalled;
 
     boolean isReadStalled;
@@ -74,6 +77,7 @@ final class FailureDetector {
   private final PeerMonitor monitor;
   private final RecoveryBackoff backoff;
   private final OutlierDetector outliers;
+  private final PeerReports peerReports = new PeerReports();
   private final Map<String, Observation> observationByNodeId = new HashMap<>();
 
   /** Each tick replaces it, because control tasks read it. */
@@ -111,6 +115,9 @@ final class FailureDetector {
   /** Returns why the node has its observed condition. */
   String describeCondition(String nodeId) {
     Observation observation = getObservation(nodeId);
+    if (peerReports.isExcluded(nodeId)) {
+      return "it answers the controller, but not the requests of its peers. Check its network, including the MTU";
+    }
     if (observation.isStalled) {
       return isOutdated(observation.stored)
           ? "it does not store the cluster state: stateVersion=" + observation.stored.getVersion()
@@ -147,11 +154,12 @@ final class FailureDetector {
       lastNodes = state.nodes();
       nodeChangeVersion = state.version();
     }
-    state
-        .nodes()
-        .keySet()
-        .forEach(
-            nodeId -> observeWrites(getObservation(nodeId), reports.get(nodeId), state.version()));
+    Map<String, List<String>> failingIdsByNodeId = new HashMap<>();
+    reports.forEach((nodeId, report) -> failingIdsByNodeId.put(nodeId, report.failingVoterIds()));
+    peerReports.advanceTick(state, failingIdsByNodeId);
+    for (String nodeId : state.nodes().keySet()) {
+      observeWrites(nodeId, reports.get(nodeId), state.version());
+    }
     observedNodeById = new TreeMap<>();
     for (String zone : state.zones()) {
       List<NodeInfo> nodes =
@@ -161,15 +169,18 @@ final class FailureDetector {
     }
   }
 
-  private void observeWrites(
-      Observation observation, @Nullable NodeReport report, long stateVersion) {
+  private void observeWrites(String nodeId, @Nullable NodeReport report, long stateVersion) {
+    Observation observation = getObservation(nodeId);
     // Without a majority of zones, reports are old and no node can confirm a state.
     long expectedVersion = monitor.hasMajorityContact() ? stateVersion : 0;
     observation.stored.advanceTick(report == null ? 0 : report.stateVersion(), expectedVersion);
     observation.confirmed.advanceTick(
         report == null ? 0 : report.confirmedVersion(), expectedVersion);
     observation.isStalled =
-        report != null && (report.isDiskStalled() || isOutdated(observation.stored));
+        report != null
+            && (report.isDiskStalled()
+                || isOutdated(observation.stored)
+                || peerReports.isExcluded(nodeId));
   }
 
   private boolean isOutdated(VersionLag lag) {

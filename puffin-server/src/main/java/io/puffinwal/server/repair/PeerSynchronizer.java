@@ -3,6 +3,7 @@ package io.puffinwal.server.repair;
 import io.puffinwal.protocol.message.CompareDigests;
 import io.puffinwal.protocol.message.CompareDigestsResponse;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Synchronize;
@@ -79,6 +80,7 @@ final class PeerSynchronizer {
         onProgress.accept(comparison.getPartition());
       }
       if (!voterRequests.isForwarded(nodeId)) {
+        voterRequests.getFailures().recordFailure(nodeId, MessageType.COMPARE_DIGESTS);
         return;
       }
     }

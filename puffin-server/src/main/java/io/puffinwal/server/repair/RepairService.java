@@ -20,6 +20,7 @@ public final class RepairService {
 
   private final NodeContext context;
   private final RepairSettings settings;
+  private final VoterRequests voterRequests;
   private final AntiEntropy antiEntropy;
   private final TailCompleter tailCompleter;
   private final Backfiller backfiller;
@@ -42,7 +43,7 @@ public final class RepairService {
     this.settings = settings;
     tailCompleter = new TailCompleter(context, settings.recoveryDelay());
     orphanCollector = new OrphanCollector(context);
-    var voterRequests = new VoterRequests(context);
+    voterRequests = new VoterRequests(context);
     antiEntropy = new AntiEntropy(context, orphanCollector, voterRequests);
     List<PartitionSynchronizer> synchronizers = antiEntropy.getSynchronizers();
     backfiller = new Backfiller(context, settings, synchronizers);
@@ -99,7 +100,8 @@ public final class RepairService {
         historyPartitions.cardinality(),
         backfiller.getRepairedBytes(),
         backfiller.getRepairedRecordCount(),
-        generationSum);
+        generationSum,
+        voterRequests.getFailures().listFailingNodeIds());
   }
 
   private void updatePartition(int index) {

@@ -36,10 +36,17 @@ final class VoterRequests {
   /** Failures of BULK connections while CONTROL answered. */
   private final StallHistory stalls;
 
+  private final VoterFailures failures;
+
   VoterRequests(NodeContext context) {
     this.context = context;
+    failures = new VoterFailures(context.loop());
     router = new SourceRouter(context);
     stalls = new StallHistory(context.loop());
+  }
+
+  VoterFailures getFailures() {
+    return failures;
   }
 
   boolean isDirectlyReachable(String nodeId) {
@@ -84,6 +91,11 @@ final class VoterRequests {
             recordStall(nodeId);
           } else if (recipientId.equals(nodeId)) {
             silenceStartNanosByNodeId.remove(nodeId);
+          }
+          if (response instanceof Failure) {
+            failures.recordFailure(nodeId, request.getType());
+          } else {
+            failures.recordSuccess(nodeId, request.getType());
           }
           callback.accept(response);
         });

@@ -1,5 +1,7 @@
 package io.puffinwal.server.replica;
 
+import java.util.List;
+
 /**
  * How far a node's voters are from holding every record.
  *
@@ -13,6 +15,7 @@ package io.puffinwal.server.replica;
  * @param repairedRecordCount the number of those records
  * @param generationSum the sum of the generations that the partition counts refer to. For some
  *     milliseconds after a change, it is less than that of the node's cluster state
+ * @param failingVoterIds see {@link io.puffinwal.protocol.message.NodeReport#failingVoterIds}
  */
 public record RepairStatus(
     int voterCount,
@@ -23,4 +26,5 @@ public record RepairStatus(
     int historyPartitionCount,
     long repairedBytes,
     long repairedRecordCount,
-    long generationSum) {}
+    long generationSum,
+    List<String> failingVoterIds) {}

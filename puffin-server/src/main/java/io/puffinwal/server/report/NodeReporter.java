@@ -3,6 +3,7 @@ package io.puffinwal.server.report;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.metadata.ClusterStateStore;
@@ -129,7 +130,10 @@ public final class NodeReporter {
         includesPartitionSizes ? sizeScanner.getSizes() : List.of(),
         pendingReadSampleCount >= READ_TIMEOUT_SAMPLE_COUNT,
         repair.missingOrphanRecordCount(),
-        isDiskSaturated.getAsBoolean());
+        isDiskSaturated.getAsBoolean(),
+        stateStore.getState().featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL
+            ? repair.failingVoterIds()
+            : List.of());
   }
 
   /** See {@link NodeReport#isDiskStalled}. */

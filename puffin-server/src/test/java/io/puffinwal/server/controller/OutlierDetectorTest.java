@@ -60,6 +60,7 @@ class OutlierDetectorTest {
         List.of(),
         false,
         0,
-        false);
+        false,
+        List.of());
   }
 }

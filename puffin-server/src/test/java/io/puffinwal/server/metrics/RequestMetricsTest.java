@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.puffinwal.server.replica.RepairStatus;
 import io.puffinwal.storage.StoreStatistics;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RequestMetricsTest {
@@ -32,11 +33,14 @@ class RequestMetricsTest {
 
   @Test
   void estimatesMissingBytesFromAppendedAndRepairedRecords() {
-    assertThat(metrics.estimateMissingBytes(new RepairStatus(1, 0, 0, 50, 0, 0, 0, 0, 0))).isZero();
+    assertThat(
+            metrics.estimateMissingBytes(new RepairStatus(1, 0, 0, 50, 0, 0, 0, 0, 0, List.of())))
+        .isZero();
 
     metrics.recordAppend(3, 100);
 
-    assertThat(metrics.estimateMissingBytes(new RepairStatus(1, 0, 0, 50, 0, 0, 300, 1, 0)))
+    assertThat(
+            metrics.estimateMissingBytes(new RepairStatus(1, 0, 0, 50, 0, 0, 300, 1, 0, List.of())))
         .isEqualTo(5000);
   }
 }

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.simulation.cluster.Installations;
+import io.puffinwal.simulation.cluster.NodeOverrides;
+import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.SimulatedConnection;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +25,6 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class TombstoneExpiryScenarioTest extends Scenario {
@@ -135,7 +139,7 @@ class TombstoneExpiryScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void tombstoneStaysWhileAForwardedGenerationQueryIsUnanswered() {
-    startCluster(1);
+    startClusterWithoutPeerReports();
     AppendHistory append = commitRecords(openWriter(), 1).getFirst();
     disconnectVotersOfZonesAAndB();
     Runnable resumeQueries =
@@ -149,11 +153,7 @@ class TombstoneExpiryScenarioTest extends Scenario {
     waitUntil(() -> findReplica(getVoter(ZONE_A), append) == null);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "A stamp needs the answer of every voter, and probes keep this one a voter",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(SEED_COUNT)
   void tombstoneExpiresWhileOneVoterAnswersNoGenerationQuery() {
     startCluster(1);
     AppendHistory append = commitRecords(openWriter(), 1).getFirst();
@@ -195,23 +195,14 @@ class TombstoneExpiryScenarioTest extends Scenario {
   }
 
   /** The voter of zone A misses the deletion, and answers every small request. */
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value =
-          "A tombstone waits for anti-entropy with every voter, and probes keep this one a voter",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(SEED_COUNT)
   void tombstoneExpiresWhileAntiEntropyWithOneVoterFails() {
     checkExpiryWithoutZoneA(
         matchType(MessageType.COMPARE_DIGESTS).or(matchType(MessageType.SYNCHRONIZE)));
   }
 
   /** Small requests share packets with large ones, so the generation queries stall too. */
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "Anti-entropy and the generation query use only BULK connections",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(SEED_COUNT)
   void tombstoneExpiresWhileAllBulkConnectionsToOneVoterStall() {
     checkExpiryWithoutZoneA(
         delivery ->
@@ -226,7 +217,7 @@ class TombstoneExpiryScenarioTest extends Scenario {
    */
   @RepeatedTest(SEED_COUNT)
   void fencedTruncationAtALaggingVoterRemovesNoRecord() {
-    startCluster(1);
+    startClusterWithoutPeerReports();
     List<AppendHistory> appends = commitRecords(openWriter(), 5);
     SimulatedWriter fencedWriter = openWriter();
     runMillis(3000);
@@ -271,6 +262,16 @@ class TombstoneExpiryScenarioTest extends Scenario {
     }
     assertThat(waitForValue(client.readRecords(log, 0, appends.size(), 1 << 20)))
         .hasSameSizeAs(appends);
+  }
+
+  /** At feature level 5, a voter that fails its peers' requests stays a voter. */
+  private void startClusterWithoutPeerReports() {
+    var installations = new Installations(new RandomSource(0), /* oldFraction= */ 1, Duration.ZERO);
+    cluster = new SimulatedCluster(scheduler, createSettings(1), NodeOverrides.NONE, installations);
+    network = cluster.getNetwork();
+    log = cluster.getOracle().getLog("ledger");
+    waitUntil(cluster::hasAllVoters);
+    runMillis(500);
   }
 
   /**

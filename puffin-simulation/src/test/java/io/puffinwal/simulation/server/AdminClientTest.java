@@ -508,7 +508,8 @@ class AdminClientTest {
         partitionSizes,
         report.isReadStalled(),
         report.missingOrphanRecordCount(),
-        report.isDiskSaturated());
+        report.isDiskSaturated(),
+        List.of());
   }
 
   private HealthReport checkHealth() {
