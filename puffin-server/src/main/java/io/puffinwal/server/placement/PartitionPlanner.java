@@ -244,11 +244,21 @@ public final class PartitionPlanner {
           || (isDown ? plan.canOtherZonesServeJoin(partition) : plan.canSpareVoter(partition))) {
         plan.findSubstitute(
                 partition,
-                isImprovement.and(
-                    target -> !assessment.isFull() || canRelieveFullNode(plan, target, partition)))
+                isImprovement.and(target -> hasSpaceToSubstitute(plan, node, target, partition)))
             .ifPresent(target -> plan.movePartition(partition, target));
       }
     }
+  }
+
+  /** A slow voter still stores records, which a substitute that has become full would not. */
+  private static boolean hasSpaceToSubstitute(
+      ZonePlan plan, ZonePlan.Node node, ZonePlan.Node target, int partition) {
+    if (node.assessment.isFull()) {
+      return canRelieveFullNode(plan, target, partition);
+    }
+    return node.assessment.isDown()
+        || !plan.getMember(partition).isVoter()
+        || plan.hasSpaceForPartition(target, partition, MAX_SPACE_FRACTION);
   }
 
   /**

@@ -243,6 +243,20 @@ class PartitionPlannerTest {
   }
 
   @Test
+  void slowNodeKeepsPartitionThatWouldFillItsSubstitute() {
+    createCluster(3, 2, 32);
+    int partition = listPartitions(state, "a1").getFirst();
+    setEvictable("a1", Condition.SLOW);
+    setLivePercent("a1", 25);
+    setPartitionPercent("a1", partition, 25);
+    setLivePercent("a2", 74);
+
+    replaceNodes();
+
+    assertThat(listPartitions(state, "a1")).containsExactly(partition);
+  }
+
+  @Test
   void countsRecordsThatFullNodeLacks() {
     createCluster(3, 2, 32);
     int partition = listPartitions(state, "a1").getFirst();

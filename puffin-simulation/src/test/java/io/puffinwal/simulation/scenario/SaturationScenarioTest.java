@@ -6,7 +6,9 @@ import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.workload.SimulatedWriter;
 import io.puffinwal.storage.StoreSettings;
 import java.time.Duration;
 import java.util.List;
@@ -58,11 +60,21 @@ class SaturationScenarioTest extends Scenario {
 
   @RepeatedTest(1)
   void appendsThatOutrunCompactionWaitInsteadOfBeingRefused() {
-    startFlood(32 << 20, 32, 7);
-    cluster.listNodes().forEach(node -> node.setDiskLatency(Duration.ofMillis(80)));
+    startFlood(32 << 20, 8, 1);
+    cluster.listNodes().forEach(node -> node.getDisk().setBytesPerSecond(DISK_BYTES_PER_SECOND));
+    // Its records keep every journal file until compaction has read them.
+    SimulatedWriter untruncated =
+        waitForValue(cluster.listClients().getFirst().openWriter(listLogs(9).getLast(), 0));
+    cluster.listNodes().forEach(node -> node.getDisk().stallReads());
+    for (int count = 0; count < 500; count++) {
+      if (count == 450) {
+        cluster.listNodes().forEach(node -> node.getDisk().resumeReads());
+      }
+      untruncated.appendRecord(100);
+      runMillis(5);
+    }
 
-    runMillis(6000);
-
+    waitUntil(() -> untruncated.getPendingCount() == 0);
     assertThat(countPath(RarePath.RESULT_FULL)).isZero();
   }
 
@@ -72,13 +84,7 @@ class SaturationScenarioTest extends Scenario {
         createSettings(2)
             .withPartitionCount(2)
             .withStore(StoreSettings.createDefault(capacityBytes)));
-    var logs =
-        IntStream.iterate(0, index -> index + 1)
-            .mapToObj(index -> "flood" + index)
-            .filter(name -> QuorumLogId.ofMetadataLog(LogName.of(name), 2).partition() == 0)
-            .limit(logCount)
-            .map(cluster.getOracle()::getLog)
-            .toList();
+    List<LogHistory> logs = listLogs(logCount);
     log = logs.getFirst();
     var writers =
         openAll(
@@ -88,6 +94,16 @@ class SaturationScenarioTest extends Scenario {
     Flood flood = new Flood(scheduler, writers, windowCount, PAYLOAD_BYTES);
     flood.refillWindows();
     return flood;
+  }
+
+  /** Returns logs of partition 0. */
+  private List<LogHistory> listLogs(int logCount) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> "flood" + index)
+        .filter(name -> QuorumLogId.ofMetadataLog(LogName.of(name), 2).partition() == 0)
+        .limit(logCount)
+        .map(cluster.getOracle()::getLog)
+        .toList();
   }
 
   private void assertNoNodeWasMarked() {
