@@ -14,6 +14,7 @@ In a trial by a model that acted as a customer, one team had a limit of 8 MiB pe
 | Overlapping prefixes | The longest applies, as for the limits per log. The empty prefix is then a pool for everyone else | Nested quotas need several accounts per append, and cannot exempt the ledger from a general one |
 | Excess rate | A refusal, which the client already handles per log | Delayed acknowledgements. A frame mixes logs, so they would delay a client's other prefixes |
 | Accounting | Each replica remembers its charge. A write adds the difference, and a slow pass corrects the store's estimates | A scan alone reacts too late on small nodes. Writes alone drift, because the store corrects sizes after a trim |
+| The logs of owner groups | The empty prefix excludes them, as for consumers. At first it covered them, and a tester (a model) stopped the ledger's heartbeats by filling an unrelated log | Charging a snapshot to its log's quota would keep a group at its quota from freeing space |
 | Repair | Ignores quotas | Otherwise a team at its quota would keep health failing and block decommissions, and its records would lack a copy |
 
 To the protocol a refusal is a full node, so no outcome depends on a quota, and relays, takeovers and truncations need no new rule. The cause travels in an optional field of the response, which earlier releases skip.

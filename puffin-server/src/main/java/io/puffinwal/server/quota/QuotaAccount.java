@@ -49,8 +49,9 @@ public final class QuotaAccount {
     return quota.logPrefix();
   }
 
+  /** The empty prefix excludes the internal logs, whose refusal would stop every owner group. */
   public boolean matchesName(LogName name) {
-    return name.startsWith(prefixBytes);
+    return prefixBytes.length == 0 ? !name.isInternal() : name.startsWith(prefixBytes);
   }
 
   /** Replaces the limits by those of a quota with the same prefix, and keeps the usage. */

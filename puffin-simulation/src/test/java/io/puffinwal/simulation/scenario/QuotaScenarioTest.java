@@ -56,6 +56,19 @@ class QuotaScenarioTest extends Scenario {
   }
 
   @RepeatedTest(2)
+  void emptyPrefixExcludesTheLogsOfOwnerGroups() {
+    startQuotaCluster(new Quota("", 25, 0, 0));
+    SimulatedClient client = startClient();
+    List<SimulatedWriter> team = openAll(client, listTeamLogs(4));
+    appendForMillis(team, 5000);
+    assertThat(team.getFirst().getLastRefusal()).isInstanceOf(QuotaExceededException.class);
+
+    for (String name : List.of("_groups/ledger/members", "_snapshots/ledger/1")) {
+      commitRecords(waitForValue(client.openWriter(cluster.getOracle().getLog(name), 0)), 10);
+    }
+  }
+
+  @RepeatedTest(2)
   void takeoversReadsAndTruncationsWorkAtEveryLimit() {
     startQuotaCluster(SPACE_QUOTA);
     List<LogHistory> logs = listTeamLogs(4);
@@ -66,7 +79,10 @@ class QuotaScenarioTest extends Scenario {
     List<SimulatedWriter> successors = openAll(startClient(), logs);
     log = logs.getFirst();
     assertThat(replayLog()).isEqualTo(successors.getFirst().getSettledEndSequence()).isPositive();
-    successors.forEach(writer -> waitForValue(writer.truncateLog(writer.getSettledEndSequence())));
+    waitForValue(successors.getLast().deleteLog());
+    for (SimulatedWriter writer : successors.subList(0, 3)) {
+      waitForValue(writer.truncateLog(writer.getSettledEndSequence()));
+    }
 
     commitRecords(successors.getFirst(), 1);
     waitUntil(() -> getUsage(getVoter(ZONE_A)).retainedBytes() < RECORD_BYTES);
