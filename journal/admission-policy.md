@@ -20,10 +20,16 @@ A draining segment is not a source, as first planned, because the flag belongs t
 |---|---|---|
 | Urgent repair stops a thirty-second of the capacity before full | It ran until the node refused appends. Deleting the distinction was simpler, but records with a single copy should get more space than others | `RepairScenarioTest.repairOfRecordsWithOneCopyLeavesSpaceForAppends` |
 | An append that ends inside a batch is refused | R30 relied on the writer alone, and a fault of the test kit once made a takeover hang. The live path reads the last 12 bytes of each entry, which it has just checksummed. A match takes the general path, because in a segment without timestamps they are payload | `FrameServiceTest.refusesAnEntryThatEndsInsideABatch` |
+| Logs under `_groups/` may use the reserve | A consumer group whose held records had filled the nodes could not start again. A tester (a model) found that | `FullStorageLivenessTest.consumerGroupStartsWhileTheNodesAreFull` |
 | Logs under `_snapshots/` may use the reserve | An owner group truncates only after a snapshot. After a period of failing snapshots had filled the cluster, nothing but new nodes ended the outage | `GroupSnapshotTest.fullNodesAcceptTheSnapshotThatLetsTheGroupTruncate` |
 
-The last one makes the node know a prefix of a higher module. A flag in the client's API would avoid that, but every application could then spend the reserve, whereas access rules already guard the prefix.
-It frees only logs whose snapshots are due, and many large snapshots at once can use up the reserve without completing. That is no worse than before.
+The last two make the node know prefixes of a higher module. A flag in the client's API would avoid that, but every application could then spend the reserve, whereas access rules already guard the prefixes.
+A group frees only logs whose snapshots are due, and many large snapshots at once can use up the reserve without completing. That is no worse than before.
+
+## Substitution at 75% full
+
+`occupied-zone-return` and `occupied-replacement` refused no append, in one and two runs. The first replacement did not finish: the new node was marked slow while its JVM was cold, and its partitions filled the zone's other node.
+A slow node now keeps a partition that would fill the substitute, and the second run replaced the node in 39 s. A node that is down is still substituted regardless, so appends can fill its substitute.
 
 ## The known issues at the replica limit
 

@@ -53,4 +53,5 @@ A saturated disk that writes less than half of the fastest node's rate still cou
 
 ## Result
 
-FIGURES
+`bench/run-scenario overload`, one run each on a busy machine. With CPU time as the limit, at 2.5 to 3 times the capacity, goodput rose from 74% to 117% of the capacity, and no node was marked.
+The capacity is measured with short queues, so larger batches can exceed it.

@@ -85,16 +85,11 @@ public final class LogName implements Comparable<LogName> {
 
   /** Returns true for a log that {@code puffin-ownership} keeps for itself. */
   public boolean isInternal() {
-    return isSnapshotLog() || startsWith(GROUP_PREFIX);
+    return startsWith(SNAPSHOT_PREFIX) || startsWith(GROUP_PREFIX);
   }
 
   public boolean isRegister() {
     return bytes[0] == REGISTER_SEPARATOR;
-  }
-
-  /** Returns true for a log of snapshots, whose appends let their writer truncate other logs. */
-  public boolean isSnapshotLog() {
-    return startsWith(SNAPSHOT_PREFIX);
   }
 
   /** Returns true for the register that holds a consumer's registration. */

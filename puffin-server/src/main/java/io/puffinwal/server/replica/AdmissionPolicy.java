@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * no decision, because they are how space is freed. Not thread-safe.
  *
  * <p>As the disk fills, it refuses in this order: repair, urgent repair, live records, the records
- * of a draining segment or a snapshot and new logs, and recovered tails. {@link ReplicaLimit} has
- * the order for the heap.
+ * of a draining segment or an internal log and new logs, and recovered tails. {@link ReplicaLimit}
+ * has the order for the heap.
  */
 public final class AdmissionPolicy {
   /** The origin of records. */
@@ -112,11 +112,12 @@ public final class AdmissionPolicy {
 
   /**
    * The reserve takes the records that end a shortage. A log can leave a full node only after its
-   * sent records are committed (R11), and an owner group truncates a log only after its snapshot.
+   * sent records are committed (R11), an owner group truncates a log only after its snapshot, and a
+   * consumer group commits only after its assignment.
    */
   private boolean lacksDiskSpace(QuorumLogId id, boolean isDraining) {
     return store.isFull()
-        && (!(isDraining || id.name().isSnapshotLog()) || store.isReserveExhausted());
+        && (!(isDraining || id.name().isInternal()) || store.isReserveExhausted());
   }
 
   private static @Nullable ExceededQuota findExceededQuota(Replica segment, long nowNanos) {

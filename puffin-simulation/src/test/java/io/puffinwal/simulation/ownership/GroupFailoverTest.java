@@ -255,13 +255,15 @@ class GroupFailoverTest extends GroupScenario {
     int takeoverCount =
         countTakeovers(
             () -> {
+              // The reserve would accept the heartbeats for a long time.
+              simulation.cluster.setRetentionLimits(new RetentionLimits(Map.of("_groups/", 1L), 0));
               simulation.fillNodes(simulation.cluster.listNodes(), 30_000);
-              // Compaction sometimes frees space for a few heartbeats.
               assertThat(member.getGroup().getMetrics().coordinatorSilence())
                   .isGreaterThan(Duration.ofSeconds(5));
               simulation.waitForValue(
                   simulation.workload.sendRequest(
                       member, member.listServedLogs().getFirst(), false));
+              simulation.cluster.setRetentionLimits(new RetentionLimits(Map.of(), 0));
               simulation.expandNodes();
               simulation.waitUntilStable();
             });
