@@ -101,7 +101,7 @@ Another 1,000 seeds, with 26,000 restores, passed.
 - Retention at an interval of 100 ms, until all 64 shards had a base. The truncated records were gone, the others stayed, and the restore was right.
 - TLS, with exactly the rights that the manual lists.
 - A 15 s outage of the store at 30 MB/s, with a heap of 512 MiB. I had given the buffers a quarter of the heap, and forgotten that a flush of all shards holds each record 3.5 times. The heap reached 511 MiB, with five full collections.
-  With an eighth, and buffers that are allocated at their final size, two runs had one full collection and none.
+  With an eighth, and buffers that are allocated at their final size, the same run had one.
 
 A review of the verification found a hole that no test had: no hash covers a base, so a forger could present a rewritten history as an expired one. `verify --head` now needs to be told the retention.
 
@@ -130,10 +130,10 @@ At the customer's load, 64 uploads, 19 parts of 64 MiB and one receipt per insta
 2. Measure with 40,000 and 1,000,000 logs, several instances, and a store with real latency. A progress round queries every idle log, and most snapshot logs are idle. Measure whether compaction keeps up at 200 MB/s per instance.
 3. Start the rounds of the two consumers together, which should save up to 1 s of the watermark's age.
 4. Run real processes with wrong clocks. Only the model has them.
-5. Three paths have only scripted or simulated tests: the restart of a slot after a stale upload, the stop after a false `trust-disks`, and a restore that is killed halfway. No test replaces a node while the backup holds records; that relies on R26's own tests.
+5. Two paths have no test with real processes: the stop after a false `trust-disks`, and a restore that is killed halfway. No test replaces a node while the backup holds records; that relies on R26's own tests.
 6. Bind a base to the chain, for example by a running hash per log, so that a head hash also proves the records that retention keeps.
 7. Every reader and every takeover lists all runs of a shard: 340 more each day at the customer's load. After a few months that needs an index, or keys in descending order.
 8. Retention never removes earlier timelines, the names of deleted logs, or the last receipt of each stopped instance. `read` does not continue into an earlier timeline.
 9. An instance that alone cannot reach the store keeps its shards until its buffers have been full for five minutes.
-10. The reader needs Java 25, because `puffin-restore` does, and its artifact was not tried outside the build. The format has no checked-in fixture and no fuzzer yet; add the fixture before the release.
+10. The reader needs Java 25, because `puffin-restore` does, and its artifact was not tried outside the build. The format has no fuzzer.
 11. An idle backup still writes 64 objects per second.

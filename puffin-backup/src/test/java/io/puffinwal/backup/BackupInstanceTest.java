@@ -3,6 +3,10 @@ package io.puffinwal.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.puffinwal.backup.compact.Compactor;
+import io.puffinwal.backup.format.Shard;
+import io.puffinwal.backup.format.Timeline;
+import io.puffinwal.backup.upload.ShardUploader;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogRecord;
@@ -15,8 +19,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -31,8 +38,12 @@ class BackupInstanceTest {
     volatile boolean isDown;
     volatile boolean ignoresConditions;
 
+    /** Runs before each write, with its key. */
+    volatile Consumer<String> beforeCreation = _ -> {};
+
     @Override
     public boolean createObject(String key, byte[] content) throws IOException {
+      beforeCreation.accept(key);
       if (isDown) {
         throw new IOException("Injected failure");
       }
@@ -130,6 +141,46 @@ class BackupInstanceTest {
   }
 
   @Test
+  void instanceThatPausesAcrossACompactionReadsItsShardAgain() throws Exception {
+    Timeline timeline =
+        new Timeline(
+                1,
+                UUID.randomUUID(),
+                cluster.getClusterId(),
+                "ledger/",
+                LogSelection.SNAPSHOT_ROOT,
+                8,
+                16)
+            .createTimeline(store);
+    var shard = new Shard(store, timeline, EventConsumer.computeSlot("ledger/0"));
+    appendRecords("ledger/0", 3);
+    var pause = new CompletableFuture<Void>();
+    var resumption = new CompletableFuture<Void>();
+    store.beforeCreation =
+        key -> {
+          if (key.startsWith(shard.getUploadDirectory()) && pause.complete(null)) {
+            resumption.join();
+          }
+        };
+    startInstance("ledger/", null);
+    pause.join();
+    var successor = new ShardUploader(shard, new ModelCluster(new Random(1)));
+    for (int count = 0; count < timeline.shortRunLength(); count++) {
+      successor.uploadEvents(List.of());
+    }
+    var compactor = new Compactor(shard, Compactor.Limits.DEFAULT);
+    compactor.runStep(Compactor.Expiry.NEVER);
+    compactor.runStep(Compactor.Expiry.NEVER);
+    assertThat(store.listObjects(shard.getUploadDirectory(), "")).isEmpty();
+
+    resumption.complete(null);
+    waitForWatermark();
+
+    assertThat(readSequences("ledger/0")).containsExactly(0L, 1L, 2L);
+    assertThat(Backup.open(store).verifyObjects(List.of(), null, _ -> {}).problems()).isEmpty();
+  }
+
+  @Test
   void refusesAStoreThatItCannotContinue() throws Exception {
     BackupInstance instance = startInstance("ledger/", null);
     waitUntil(() -> instance.getMetrics().uploadCount() > 0);
@@ -169,11 +220,16 @@ class BackupInstanceTest {
     return instances.getLast();
   }
 
-  private LogWriter appendAndTruncate(String logName, int recordCount) {
+  private LogWriter appendRecords(String logName, int recordCount) {
     LogWriter writer = client.openWriter(logName).join();
     for (int index = 0; index < recordCount; index++) {
       writer.appendRecord(new byte[100]).join();
     }
+    return writer;
+  }
+
+  private LogWriter appendAndTruncate(String logName, int recordCount) {
+    LogWriter writer = appendRecords(logName, recordCount);
     writer.truncateLog(writer.getCommittedEndSequence()).join();
     return writer;
   }
