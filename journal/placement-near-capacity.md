@@ -42,3 +42,11 @@ Refused appends in the simulator, for six writers with 30 s of retention and two
 - A zone with one of two nodes down cannot hold 150% of a node, so its other node still fills with new appends. The other two zones commit meanwhile.
 - Each thread declares 1 MiB/s besides its measured rate, so the prediction treats threads far below that rate as equal.
 - The prediction assumes that a zone's nodes have equal capacities. Otherwise only the measured 80% applies reliably.
+
+## A full node with only large partitions
+
+An unrelated change of the schedule made one seed of `truncationFreesClusterWithUnequalPartitions` fail. Its writer had got further before it blocked. The full node then held two partitions of 49% and 38.7%,
+and its sibling 39.7%. The smaller one missed even the sibling's nearly-full mark, by 0.1%, so the node stayed full in a zone that was 62% full. Raising the receiver's limit to that mark did not help.
+
+A real exchange looked impossible, because a full node accepts nothing. But a former member trims what its substitute has copied, so the move need not fit entirely before the source has space again.
+As a last resort, one partition now moves if its receiver stays below 85%, and both the source and the pair stay below 75%. Repair still stops at the receiver's nearly-full mark, and balancing then moves small partitions back.

@@ -49,6 +49,7 @@ public final class PartitionPlanner {
             restoreQuorums(plan, node);
             evictNode(plan, node);
             returnUncopiedPartitions(plan, node);
+            startExchange(plan, node);
           }
         });
   }
@@ -280,6 +281,31 @@ public final class PartitionPlanner {
                         && plan.storesMoreThanAssignee(target, partition)
                         && canRelieveFullNode(plan, target, partition))
             .ifPresent(target -> plan.movePartition(partition, target));
+      }
+    }
+  }
+
+  /**
+   * Relieves a full {@code node} whose partitions are too large for an ordinary move. It releases
+   * records as they are copied, and can then take smaller partitions from the receiver.
+   */
+  private static void startExchange(ZonePlan plan, ZonePlan.Node node) {
+    if (!node.assessment.isFull() || !node.assessment.isEvictable() || plan.isReleasing(node)) {
+      return;
+    }
+    for (int partition : node.listPartitions()) {
+      if (plan.getMember(partition).isVoter() && plan.canSpareVoter(partition)) {
+        Optional<ZonePlan.Node> receiver =
+            plan.findSubstitute(
+                partition,
+                target ->
+                    !target.assessment.isInBackoff()
+                        && plan.hasSpaceForExchange(
+                            target, partition, MAX_SPACE_FRACTION, MAX_RECEIVER_SPACE_FRACTION));
+        if (receiver.isPresent()) {
+          plan.movePartition(partition, receiver.get());
+          return;
+        }
       }
     }
   }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The assignment of one zone's partitions to its nodes while moves are being chosen. */
 final class ZonePlan {
@@ -142,6 +143,42 @@ final class ZonePlan {
    * has copied the partition and those that it was given before.
    */
   boolean hasSpaceForPartition(Node target, int partition, double maxSpaceFraction) {
+    NodeAssessment assessment = target.assessment;
+    return isBelowSpaceLimit(
+        estimateBytesAfterMove(target, partition),
+        maxSpaceFraction * (double) assessment.capacityBytes(),
+        assessment.nearlyFullBytes());
+  }
+
+  /**
+   * Returns true if a move of the partition leaves {@code target} below {@code maxTargetFraction}
+   * of its capacity, and both its source and the two nodes together below {@code maxFraction}.
+   */
+  boolean hasSpaceForExchange(
+      Node target, int partition, double maxTargetFraction, double maxFraction) {
+    Node source = getAssignee(partition);
+    double sourceBytes =
+        (double)
+            (source.assessment.liveBytes() - space.getStoredBytes(source.info.id(), partition));
+    double targetBytes = estimateBytesAfterMove(target, partition);
+    double sourceCapacityBytes = (double) source.assessment.capacityBytes();
+    double targetCapacityBytes = (double) target.assessment.capacityBytes();
+    return target.assessment.hasFreeSpace()
+        && targetBytes < maxTargetFraction * targetCapacityBytes
+        && sourceBytes < maxFraction * sourceCapacityBytes
+        && sourceBytes + targetBytes < maxFraction * (sourceCapacityBytes + targetCapacityBytes);
+  }
+
+  /** Returns true if {@code node} still stores records of a partition that has moved away. */
+  boolean isReleasing(Node node) {
+    return IntStream.range(0, partitions.size())
+        .anyMatch(
+            partition ->
+                !node.partitions.get(partition)
+                    && space.getStoredBytes(node.info.id(), partition) > 0);
+  }
+
+  private double estimateBytesAfterMove(Node target, int partition) {
     String nodeId = target.info.id();
     if (target.incomingBytes < 0) {
       target.incomingBytes =
@@ -149,13 +186,9 @@ final class ZonePlan {
               .mapToDouble(assigned -> space.estimateIncomingBytes(nodeId, assigned))
               .sum();
     }
-    NodeAssessment assessment = target.assessment;
-    return isBelowSpaceLimit(
-        (double) assessment.liveBytes()
-            + target.incomingBytes
-            + space.estimateIncomingBytes(nodeId, partition),
-        maxSpaceFraction * (double) assessment.capacityBytes(),
-        assessment.nearlyFullBytes());
+    return (double) target.assessment.liveBytes()
+        + target.incomingBytes
+        + space.estimateIncomingBytes(nodeId, partition);
   }
 
   /** Returns true if {@code node} has more of the partition's records than its assignee. */

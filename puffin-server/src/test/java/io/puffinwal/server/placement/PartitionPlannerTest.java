@@ -242,6 +242,23 @@ class PartitionPlannerTest {
     assertThat(listPartitions(state, "a1")).containsExactly(partition);
   }
 
+  /** Both large partitions exceed the receiver's limit of 75%. */
+  @ParameterizedTest
+  @CsvSource({"36,1", "42,2"})
+  void movesOneLargePartitionOfFullNodeIfBothNodesCanExchange(
+      int receiverPercent, int expectedRemainingCount) {
+    createCluster(3, 2, 4);
+    setFull("a1");
+    setStoredPartitions("a1", listPartitions(state, "a1"), 44);
+    setLivePercent("a2", receiverPercent);
+
+    replaceNodes();
+    state = completeJoins(state, nodeId -> true);
+    replaceNodes();
+
+    assertThat(countPartitions("a1")).isEqualTo(expectedRemainingCount);
+  }
+
   @Test
   void slowNodeKeepsPartitionThatWouldFillItsSubstitute() {
     createCluster(3, 2, 32);
