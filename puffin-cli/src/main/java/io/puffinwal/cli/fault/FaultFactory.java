@@ -7,9 +7,11 @@ import io.puffinwal.cli.local.LocalNode;
 import io.puffinwal.cli.proxy.ZoneLink;
 import io.puffinwal.cli.proxy.ZoneProxy;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -23,6 +25,15 @@ record FaultFactory(
     SplittableRandom random) {
   private static final Duration QUORUM_LOSS_DURATION = Duration.ofSeconds(2);
   private static final int MAX_DELAY_MS = 400;
+  private static final int MIN_PAUSE_MS = 20;
+  private static final int MAX_PAUSE_MS = 400;
+  private static final Duration RECORDER_START_DURATION = Duration.ofSeconds(5);
+
+  /** Processes read their TLS files every 2 s. */
+  private static final Duration CERTIFICATE_RELOAD_DURATION = Duration.ofSeconds(3);
+
+  /** The renewal precedes the expiry by at least the minute that the manual requires. */
+  private static final Duration SHORT_CERTIFICATE_VALIDITY = Duration.ofSeconds(70);
 
   Fault createFault(FaultKind kind) {
     int zone = random.nextInt(cluster.getZoneCount());
@@ -81,7 +92,45 @@ record FaultFactory(
               zoneName,
               () -> Signals.pauseProcess(recorders.getPid(zone)),
               () -> Signals.resumeProcess(recorders.getPid(zone)));
+      case STARVE_NODE ->
+          new CpuStarvation(node.process(), random.nextInt(MIN_PAUSE_MS, MAX_PAUSE_MS))
+              .createFault(nodeName);
+      case BLOCK_WRITER_TO_ZONE -> createWriterBlock(zoneName, zone);
+      case RENEW_CERTIFICATES -> createCertificateRenewal(kind.name());
     };
+  }
+
+  /** Adds a recorder with its own links, so that the nodes and the other recorders see no fault. */
+  private Fault createWriterBlock(String description, int zone) {
+    int clientZone = cluster.getClientZone();
+    ZoneLink link = cluster.getProxy().getLink(clientZone, zone);
+    return new Fault(
+        description,
+        () -> {
+          recorders.startRecorder(clientZone);
+          Thread.sleep(RECORDER_START_DURATION);
+          link.setBlocked(true);
+        },
+        () -> link.setBlocked(false),
+        () -> recorders.killRecorder(clientZone));
+  }
+
+  /** Reconnects with expiring certificates, renews them, and ends the round after their expiry. */
+  private Fault createCertificateRenewal(String description) {
+    var expiryMs = new AtomicLong();
+    return new Fault(
+        description,
+        () -> {
+          Instant expiry = Instant.now().plus(SHORT_CERTIFICATE_VALIDITY);
+          expiryMs.set(expiry.toEpochMilli());
+          cluster.getCluster().reissueCertificates(expiry);
+          Thread.sleep(CERTIFICATE_RELOAD_DURATION);
+          cluster.getProxy().closeConnections();
+          Thread.sleep(CERTIFICATE_RELOAD_DURATION);
+          cluster.getCluster().reissueCertificates(expiry.plus(Duration.ofDays(365)));
+        },
+        Fault.Action.NONE,
+        () -> Thread.sleep(Math.max(0, expiryMs.get() - System.currentTimeMillis())));
   }
 
   private Fault createRestart(String description, List<LocalNode> nodes, Fault.Action stop) {

@@ -35,7 +35,10 @@ enum FaultKind {
   KILL_ZOOKEEPER_SERVER(Category.ZOOKEEPER),
   KILL_ZOOKEEPER_ENSEMBLE(Category.ZOOKEEPER),
   KILL_WRITER(Category.WRITER),
-  PAUSE_WRITER(Category.WRITER);
+  PAUSE_WRITER(Category.WRITER),
+  STARVE_NODE(Category.PROCESS),
+  BLOCK_WRITER_TO_ZONE(Category.NETWORK),
+  RENEW_CERTIFICATES(Category.NETWORK);
 
   /** What a fault acts on, with the probability that a round includes such a fault. */
   enum Category {

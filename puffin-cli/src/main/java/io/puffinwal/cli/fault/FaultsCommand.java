@@ -16,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -65,8 +66,8 @@ final class FaultsCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "KIND",
       showDefaultValue = Visibility.NEVER,
-      description = "Default: all of ${COMPLETION-CANDIDATES}.")
-  private List<FaultKind> kinds = List.of(FaultKind.values());
+      description = "Default: all of ${COMPLETION-CANDIDATES}. RENEW_CERTIFICATES needs --tls.")
+  private List<FaultKind> kinds = List.of();
 
   @Option(names = "--zones", paramLabel = "COUNT", description = "Number of zones.")
   private int zoneCount = 3;
@@ -113,6 +114,12 @@ final class FaultsCommand implements Callable<Integer> {
           "--logs and --rate must be at least 1: logs=%d rate=%d"
               .formatted(logCount, recordsPerSecond));
     }
+    if (!kinds.stream().allMatch(this::isApplicable)) {
+      throw new CommandException(ExitCodes.USAGE, "--faults RENEW_CERTIFICATES needs --tls.");
+    }
+    if (kinds.isEmpty()) {
+      kinds = Stream.of(FaultKind.values()).filter(this::isApplicable).toList();
+    }
     LocalClusterSpec spec =
         LocalClusterSpec.createDefault()
             .withZoneCount(zoneCount)
@@ -139,6 +146,10 @@ final class FaultsCommand implements Callable<Integer> {
             this::printProgress);
     outputOptions.printResult(report, () -> report);
     return report.passed() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+  }
+
+  private boolean isApplicable(FaultKind kind) {
+    return tls || kind != FaultKind.RENEW_CERTIFICATES;
   }
 
   private static void killChildProcesses() {

@@ -28,17 +28,21 @@ final class RecorderProcesses {
 
   /** Starts the recorders that are not running because they were killed or never started. */
   void startRecorders() throws IOException {
-    int zoneCount = settings.spec().zoneCount();
-    for (int zoneIndex = 0; zoneIndex < zoneCount; zoneIndex++) {
+    for (int zoneIndex = 0; zoneIndex < settings.spec().zoneCount(); zoneIndex++) {
       if (!processesByZone.containsKey(zoneIndex)) {
-        List<String> arguments =
-            List.of(
-                "--duration=" + settings.duration().plusHours(1).toSeconds() + "s",
-                "--rate=" + Math.max(1, settings.recordsPerSecond() / zoneCount),
-                "--seed=" + random.nextLong());
-        processesByZone.put(zoneIndex, startProcess(zoneIndex, "record", arguments));
+        startRecorder(zoneIndex);
       }
     }
+  }
+
+  /** Starts a recorder in {@code zoneIndex}, which must have none. */
+  void startRecorder(int zoneIndex) throws IOException {
+    List<String> arguments =
+        List.of(
+            "--duration=" + settings.duration().plusHours(1).toSeconds() + "s",
+            "--rate=" + Math.max(1, settings.recordsPerSecond() / settings.spec().zoneCount()),
+            "--seed=" + random.nextLong());
+    processesByZone.put(zoneIndex, startProcess(zoneIndex, "record", arguments));
   }
 
   long getPid(int zoneIndex) {

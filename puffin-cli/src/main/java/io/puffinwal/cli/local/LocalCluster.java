@@ -27,6 +27,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -124,6 +125,11 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Gives the operator and the nodes of a TLS cluster certificates until {@code notAfter}. */
+  public void reissueCertificates(Instant notAfter) throws IOException {
+    LocalFiles.reissueCertificates(layout, notAfter);
   }
 
   /** Returns a builder for a client with every right and no zone, whatever the environment. */

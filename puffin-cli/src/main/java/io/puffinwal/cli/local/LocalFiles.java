@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -85,6 +86,16 @@ final class LocalFiles {
         .issueCertificate(LocalLayout.OPERATOR_PRINCIPAL, List.of());
     CertificateAuthority.openOrCreate(layout.getZooKeeperTlsDirectory())
         .issueCertificate(LocalLayout.ZOOKEEPER_PRINCIPAL, listHosts());
+  }
+
+  /** Replaces the certificates of the operator and the nodes. */
+  static void reissueCertificates(LocalLayout layout, Instant notAfter) throws IOException {
+    var authority = CertificateAuthority.openOrCreate(layout.getTlsDirectory());
+    authority.issueCertificate(LocalLayout.OPERATOR_PRINCIPAL, List.of(), notAfter);
+    for (LocalNode node : layout.getNodes()) {
+      authority.issueCertificate(
+          TlsSettings.DEFAULT_NODE_PRINCIPAL_PREFIX + node.id(), listHosts(), notAfter);
+    }
   }
 
   /** Writes the node's configuration and, with TLS, its certificate. */

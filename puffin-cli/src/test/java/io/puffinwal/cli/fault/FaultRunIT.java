@@ -3,15 +3,15 @@ package io.puffinwal.cli.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.bench.history.check.CheckReport;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FaultRunIT extends FaultRunFixture {
   @Test
   void keepsGuaranteesUnderRandomFaults() throws Exception {
     List<FaultKind> kinds =
-        Stream.of(FaultKind.values())
+        EnumSet.range(FaultKind.FILL_DISKS, FaultKind.PAUSE_WRITER).stream()
             .filter(
                 kind ->
                     kind.category != FaultKind.Category.CLIENT
