@@ -12,6 +12,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.CallChannel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -255,7 +256,11 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
           timeout.multipliedBy(1L << Math.min(slot.failureCount, MAX_TIMEOUT_DOUBLINGS)),
           response -> {
             cluster.getCalls().handleResponse(channel);
-            handleResponse(zoneIndex, member, response);
+            // One socket read holds the responses of many opens, which must not stall the appends.
+            cluster
+                .getLoop()
+                .executeInGroup(
+                    SchedulingGroup.RECOVERY, () -> handleResponse(zoneIndex, member, response));
           });
     } else {
       // Backpressure is not a failure: that would release this operation's permit, and the
