@@ -32,7 +32,7 @@ With 256 or 512 MiB, two cores and only the first compiler, 150,000 records/s fe
 The rows' offered loads were 250,000 to 300,000 records/s, and the later ones had twice the heap. The two changes of a row were not measured separately.
 The share for control reads is the one that [lost earlier](iteration-shares.md) for its effect on the p99. It now starts only where an iteration alone exceeds the latency target.
 
-*Wrong guess:* writers move because the third voter lags. Ignoring lags while commits are slow did not reduce the moves, and was reverted. A trace showed that most were balancing moves of nodes that were half full.
+*Wrong guess:* writers move because the third voter lags. Ignoring lags while commits are slow did not reduce the moves, and was reverted (b333261c has it). A trace showed that most were balancing moves of nodes that were half full.
 
 *A mistake:* appends first waited whenever the live data was below the limit. A nearly full node then waited for garbage that it did not have, the uncommitted tails grew meanwhile, and their recovery used up the reserve. `FullMajorityScenarioTest` caught that.
 
@@ -53,5 +53,18 @@ A saturated disk that writes less than half of the fastest node's rate still cou
 
 ## Result
 
-`bench/run-scenario overload`, one run each on a busy machine. With CPU time as the limit, at 2.5 to 3 times the capacity, goodput rose from 74% to 117% of the capacity, and no node was marked.
+`bench/run-scenario overload` offers four times the capacity for 20 s, and half of it before and afterwards. Each row is one run on a busy machine; none ran on an idle one.
 The capacity is measured with short queues, so larger batches can exceed it.
+
+| Limit | Goodput | Nodes marked | Slowest takeover | Normal latency after |
+|---|---|---|---|---|
+| CPU, before, at 2.5 to 3 times | 74% | 10 | 8.6 s | |
+| CPU, at 2.5 to 3 times | 117% | 0 | 3.6 s | 19 s |
+| CPU | 99% | 0 | 6.5 s | Over 30 s |
+| CPU, again | 96% | 0 | 11.1 s | Over 45 s |
+| Disk, before the probe | 105% | 5 | 1.5 s | 28 s |
+| Disk | 98% | 0 | 1.4 s | 26 s |
+| Network, before all changes | 114% | 0 | 0.13 s | 19 s |
+
+**Open:** after four times the CPU's capacity, the backlog drains too slowly. Goodput then was mostly 50% to 80% of the capacity, and 22% in one second, although appends were queued.
+The machine's other work may explain that, or a backlog on few nodes. Repeat it on an idle machine, with `--recovery-seconds 90`.

@@ -31,4 +31,5 @@ In the simulator, with 125 MB/s, 0.5 ms per write and records of 64 KiB, the p99
 | Pausing, but a read takes all that has arrived | 36 ms | 19 ms |
 | Reads limited to the window | 5.0 ms, with 84 MB/s of bulk | 5.1 ms, with 84 MB/s |
 
-`bench/run-scenario noisy-neighbor`, one run on a busy machine: the p99 of the small appends rose from 14.6 to 24.2 ms beside 64 MB/s of bulk. The goal of at most 1.5 times is not shown by that.
+`bench/run-scenario noisy-neighbor`, two runs on a busy machine: the p99 of the small appends rose from 14.6 to 24.2 ms beside 64 MB/s of bulk, and from 9.9 to 11.4 ms beside 54 MB/s.
+The goal of at most 1.5 times held in one of them, and not in the simulator. Nothing was measured on an idle machine.
