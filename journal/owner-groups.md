@@ -89,7 +89,7 @@ With real logs in the simulator, whose zones are 2 ms apart and whose processes 
 coordinator's zone, and 50 ms from an owner's `stopServing` to its successor's `startServing` in a deploy. Without the candidate that follows all heartbeats, a killed coordinator's logs took 2.44 s.
 
 In one run of `LedgerIT`, with three processes and twelve small shards on a shared machine, a payment waited at most 1.27 s after the coordinator's SIGKILL and 1.10 s after another member's.
-Nothing has been measured at the customer's load, so standbys are the default by design and not yet by a comparison with snapshots alone.
+[Later measurements](owner-group-measurements.md) use the customer's load.
 
 Each of these mutations fails a test: no proof of ownership before a response, an open without its token, no grace after an outage, no truncation in place of a refused heartbeat, no candidate that follows
 the heartbeats, no backoff for a crashing member, an older snapshot that replaces a later one, a truncation before the save, a response from a state that has thrown, and no deletion of heartbeat logs.
