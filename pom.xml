@@ -22,6 +22,7 @@
     <module>puffin-testkit</module>
     <module>puffin-restore</module>
     <module>puffin-backup</module>
+    <module>puffin-gateway</module>
     <module>puffin-simulation</module>
     <module>puffin-console</module>
     <module>puffin-bench</module>
@@ -143,6 +144,11 @@
       <dependency>
         <groupId>io.puffinwal</groupId>
         <artifactId>puffin-backup</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.puffinwal</groupId>
+        <artifactId>puffin-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -519,6 +525,7 @@
       </activation>
       <properties>
         <maven.main.skip>true</maven.main.skip>
+        <protobuf.skip>true</protobuf.skip>
       </properties>
       <build>
         <plugins>

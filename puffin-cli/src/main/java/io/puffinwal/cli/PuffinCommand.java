@@ -7,6 +7,7 @@ import io.puffinwal.cli.cluster.ClusterCommand;
 import io.puffinwal.cli.consumer.ConsumerCommand;
 import io.puffinwal.cli.demo.DemoCommand;
 import io.puffinwal.cli.fault.VerifyCommand;
+import io.puffinwal.cli.gateway.GatewayCommand;
 import io.puffinwal.cli.group.GroupCommand;
 import io.puffinwal.cli.local.LocalCommand;
 import io.puffinwal.cli.log.LogCommand;
@@ -48,6 +49,7 @@ public final class PuffinCommand implements ReadOnlyCommand {
           ConsumerCommand.class,
           GroupCommand.class,
           BackupCommand.class,
+          GatewayCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
           ZooKeeperCommand.class,

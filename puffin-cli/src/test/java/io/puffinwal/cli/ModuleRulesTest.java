@@ -57,6 +57,8 @@ class ModuleRulesTest {
         .definedBy("io.puffinwal.restore..")
         .layer("backup")
         .definedBy("io.puffinwal.backup..")
+        .layer("gateway")
+        .definedBy("io.puffinwal.gateway..")
         .layer("console")
         .definedBy("io.puffinwal.console..")
         .layer("bench")
@@ -85,6 +87,8 @@ class ModuleRulesTest {
         .mayOnlyAccessLayers("protocol", "client")
         .whereLayer("backup")
         .mayOnlyAccessLayers("client", "ownership", "restore")
+        .whereLayer("gateway")
+        .mayOnlyAccessLayers("client", "ownership")
         .whereLayer("console")
         .mayOnlyAccessLayers("protocol", "runtime", "client")
         .whereLayer("bench")
@@ -145,6 +149,7 @@ class ModuleRulesTest {
             "io.puffinwal.backup..",
             "io.puffinwal.bench..",
             "io.puffinwal.console..",
+            "io.puffinwal.gateway..",
             "io.puffinwal.micrometer..",
             "io.puffinwal.ownership..",
             "io.puffinwal.restore..",

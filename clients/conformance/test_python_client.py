@@ -1,0 +1,130 @@
+"""The parts of the Python package that other clients lack, and the examples."""
+
+import asyncio
+import struct
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from processes import HOME, TIMEOUT_SECONDS, pause_processes, wait_until
+
+import puffinwal
+import puffinwal.aio
+
+LARGE_PAYLOAD = bytes(2 << 20)
+
+
+def test_package_is_installed_outside_the_checkout():
+    assert not Path(puffinwal.__file__).is_relative_to(HOME)
+    assert Path(puffinwal.__file__).with_name("py.typed").exists()
+
+
+def test_timeouts_tell_pending_from_not_accepted(cluster, gateway, client, log_name):
+    async def append_with_asyncio():
+        async with puffinwal.aio.Client(gateway.address) as aio_client:
+            aio_writer = await aio_client.open_writer(log_name + "-asyncio")
+            with cluster.lose_majority():
+                with pytest.raises(puffinwal.AppendPendingError) as pending:
+                    writer.append_record(LARGE_PAYLOAD, timeout=0.1)
+                with pytest.raises(puffinwal.AppendNotAcceptedError):
+                    writer.append_record(LARGE_PAYLOAD, timeout=0.1)
+                with pytest.raises(puffinwal.AppendPendingError):
+                    await aio_writer.append_record(LARGE_PAYLOAD, timeout=0.1)
+                with pytest.raises(puffinwal.AppendNotAcceptedError):
+                    await aio_writer.append_record(LARGE_PAYLOAD, timeout=0.1)
+            assert await aio_writer.append_record(LARGE_PAYLOAD) == 1
+            assert writer.append_record(LARGE_PAYLOAD) == 1
+            assert pending.value.outcome.result() == pending.value.sequence == 0
+
+    writer = client.open_writer(log_name)
+    asyncio.run(append_with_asyncio())
+
+
+def test_invalid_append_uses_no_sequence(client, log_name):
+    with client.open_writer(log_name) as writer:
+        for payloads in [[], [b""] * 1001, [LARGE_PAYLOAD, b"x"]]:
+            with pytest.raises(ValueError, match="record_count"):
+                writer.submit_batch(payloads)
+        with pytest.raises(TypeError):
+            writer.submit_record("text")
+        assert writer.append_record(b"first") == 0
+
+
+def test_close_makes_pending_appends_unknown(gateway, client, log_name):
+    writer, other_writer = client.open_writer(log_name), client.open_writer(log_name + "-other")
+    with pause_processes([gateway.process.pid]):
+        outcomes = [writer.submit_record(b"first"), writer.submit_record(b"second")]
+        other_outcome = other_writer.submit_record(b"other")
+        writer.close()
+        client.close()
+        assert isinstance(other_outcome.exception(TIMEOUT_SECONDS), puffinwal.OutcomeUnknownError)
+
+    assert [(outcome.exception().epoch, outcome.exception().sequence) for outcome in outcomes] == [(1, 0), (1, 1)]
+    with pytest.raises(puffinwal.OutcomeUnknownError, match="sequence=0"):
+        writer.wait_for_commit()
+    with pytest.raises(puffinwal.ClosedError):
+        client.open_writer(log_name)
+
+
+def test_effect_is_not_dated_before_its_cause(client, log_name):
+    cause_millis = round(time.time() * 1000) + 3000
+    with client.open_writer(log_name) as writer:
+        writer.raise_timestamp(cause_millis)
+        writer.append_record(b"credit")
+        assert writer.last_timestamp_millis >= cause_millis
+    with client.open_writer(log_name) as successor:
+        successor.append_record(b"later")
+        [record] = successor.replay_records(0).iterate_records()
+        assert record.timestamp_millis >= cause_millis
+
+
+def test_cancelled_poll_and_read_lose_no_record(gateway, client, log_name):
+    async def cancel_and_retry():
+        async with puffinwal.aio.Client(gateway.address) as aio_client:
+            consumer = await aio_client.open_consumer(log_name, log_name)
+            async with consumer, aio_client.open_reader(log_name).tail_records(0) as tail:
+                for wait in [consumer.poll_pages(TIMEOUT_SECONDS), anext(tail)]:
+                    with pytest.raises(TimeoutError):
+                        await asyncio.wait_for(wait, 0.1)
+                writer.append_record(b"first")
+                writer.append_record(b"second")
+                assert (await consumer.poll_pages(TIMEOUT_SECONDS))[0].records[0].payload == b"first"
+                assert (await anext(tail))[0].payload == b"first"
+
+    writer = client.open_writer(log_name)
+    asyncio.run(cancel_and_retry())
+
+
+def test_group_divides_the_slots_and_takes_over_those_of_a_vanished_caller(gateway, client, log_name):
+    def count_slots():
+        for group, slots in slots_by_group.items():
+            for event in group.poll_events(0.05):
+                (slots.add if isinstance(event, puffinwal.SlotAssigned) else slots.remove)(event.slot)
+        return [len(slots) for slots in slots_by_group.values()]
+
+    with client.join_group(log_name, log_name, rebalance_delay=0.1) as survivor:
+        with puffinwal.Client(gateway.address) as other_client:
+            other = other_client.join_group(log_name, log_name, rebalance_delay=0.1)
+            slots_by_group = {survivor: set(), other: set()}
+            wait_until(lambda: min(counts := count_slots()) > 20 and sum(counts) == 64)
+        del slots_by_group[other]
+        wait_until(lambda: count_slots() == [64])
+
+
+def test_ledger_example_prints_large_payments(gateway, client):
+    with client.open_writer("ledger/0") as writer:
+        for number, cents in enumerate([100, 2500]):
+            writer.append_batch([struct.pack(">iqiiqc", 1, number, -1, 2, cents, kind) for kind in [b"D", b"C"]])
+    command = [sys.executable, HOME / "examples/ledger/flag_payments.py", "--gateway", gateway.address]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        line = process.stdout.readline()
+        process.kill()
+    assert line == "ledger/0 2 payer=1 number=1 cents=2500\n"
+
+
+def test_node_example(gateway, log_name):
+    command = ["node", HOME / "clients/node/example.js", gateway.address, log_name]
+    output = subprocess.check_output(command, text=True, timeout=TIMEOUT_SECONDS)
+    assert output == "sequence=0 outcome=COMMITTED\n0 debit\n1 credit\n"

@@ -1,0 +1,143 @@
+"""The blocking client."""
+
+import threading
+from concurrent.futures import Future
+from pathlib import Path
+from typing import NamedTuple, Self
+
+import grpc
+
+from puffinwal import gateway_pb2 as pb
+from puffinwal._consumer import Consumer, ConsumerGroup, ConsumeStream
+from puffinwal._reader import Reader
+from puffinwal._records import AppendOutcome
+from puffinwal._rpc import Connection, decode_failure
+from puffinwal._writer import Writer, WriteStream
+from puffinwal.errors import OutcomeUnknownError
+
+DEFAULT_ADDRESS = "127.0.0.1:7500"
+DEFAULT_MAX_PENDING_BYTES = 64 << 20
+
+_CHANNEL_OPTIONS = [
+    ("grpc.enable_retries", 0),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.use_local_subchannel_pool", 1),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    # These end the calls to a gateway that is silent for 20 s.
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.keepalive_timeout_ms", 10_000),
+    ("grpc.http2.ping_timeout_ms", 10_000),
+    ("grpc.http2.max_pings_without_data", 0),
+]
+
+
+class TlsFiles(NamedTuple):
+    """The PEM files for mutual TLS with a gateway."""
+
+    certificate_file: str | Path
+    private_key_file: str | Path
+    authority_file: str | Path
+
+
+class Client:
+    """A connection to one gateway, shared by all logs of a process. Thread-safe.
+
+    While the gateway is unreachable, calls raise UnavailableError. The client reconnects, but its earlier writers,
+    reads and consumers have ended.
+    """
+
+    def __init__(
+        self,
+        address: str = DEFAULT_ADDRESS,
+        *,
+        tls_files: TlsFiles | None = None,
+        max_pending_bytes: int = DEFAULT_MAX_PENDING_BYTES,
+    ) -> None:
+        """`address` is HOST:PORT or unix:PATH. Beyond `max_pending_bytes`, each writer has one pending append."""
+        if tls_files is None:
+            channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+        else:
+            certificate, private_key, authority = (Path(file).read_bytes() for file in tls_files)
+            credentials = grpc.ssl_channel_credentials(authority, private_key, certificate)
+            channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
+        self._connection = Connection(channel)
+        self._max_pending_bytes = max_pending_bytes
+        self._lock = threading.Lock()
+        self._write_stream: WriteStream | None = None
+
+    def open_writer(self, log_name: str, fencing_token: int | None = None) -> Writer:
+        """Takes ownership of a log, which it creates if necessary. Fences earlier writers and settles their appends.
+
+        With `fencing_token`, it raises FencedError unless that exceeds every epoch that has opened the log.
+        """
+        return self._start_open_writer(log_name, fencing_token).result()
+
+    def open_reader(self, log_name: str) -> Reader:
+        """Returns a reader, without I/O."""
+        return Reader(self._connection, log_name)
+
+    def resolve_append(self, log_name: str, epoch: int, sequence: int) -> AppendOutcome:
+        """Returns an append's final outcome. Raises OutcomeUnknownError if that needs a later open of the log."""
+        return self._start_resolve(log_name, epoch, sequence).result()
+
+    def open_consumer(self, consumer_name: str, log_prefix: str) -> Consumer:
+        """Registers the consumer if necessary, and starts to read every log under `log_prefix` at its cursor."""
+        return Consumer(self._start_consumer(consumer_name, log_prefix, None).result())
+
+    def join_group(
+        self,
+        consumer_name: str,
+        log_prefix: str,
+        *,
+        member_name: str | None = None,
+        rebalance_delay: float | None = None,
+        poll_timeout: float | None = None,
+    ) -> ConsumerGroup:
+        """Like `open_consumer`, for one of several instances that divide the logs. Durations are in seconds."""
+        options = encode_group_options(member_name, rebalance_delay, poll_timeout)
+        return ConsumerGroup(self._start_consumer(consumer_name, log_prefix, options).result())
+
+    def close(self) -> None:
+        """Ends all writers, reads and consumers without waiting. Pending appends become unknown."""
+        self._connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _start_open_writer(self, log_name: str, fencing_token: int | None) -> Future[Writer]:
+        with self._lock:
+            if self._write_stream is None or self._write_stream.end_cause is not None:
+                self._write_stream = WriteStream(self._connection, self._max_pending_bytes)
+            stream = self._write_stream
+        return stream.start_open(log_name, fencing_token)
+
+    def _start_resolve(self, log_name: str, epoch: int, sequence: int) -> Future[AppendOutcome]:
+        def decode_resolve_failure(failure: pb.Failure) -> Exception:
+            if failure.code == pb.Failure.OUTCOME_UNKNOWN:
+                return OutcomeUnknownError(log_name, epoch, sequence)
+            return decode_failure(failure)
+
+        request = pb.ResolveAppendRequest(log_name=log_name, epoch=epoch, sequence=sequence)
+        return self._connection.call_unary(
+            "ResolveAppend", request, lambda response: AppendOutcome(response.outcome), decode_resolve_failure
+        )
+
+    def _start_consumer(
+        self, consumer_name: str, log_prefix: str, group: pb.GroupOptions | None
+    ) -> Future[ConsumeStream]:
+        request = pb.OpenConsumer(consumer_name=consumer_name, log_prefix=log_prefix, group=group)
+        return ConsumeStream(self._connection).start_open(request)
+
+
+def encode_group_options(
+    member_name: str | None, rebalance_delay: float | None, poll_timeout: float | None
+) -> pb.GroupOptions:
+    return pb.GroupOptions(
+        member_name=member_name,
+        rebalance_delay_millis=None if rebalance_delay is None else round(rebalance_delay * 1000),
+        poll_timeout_millis=None if poll_timeout is None else round(poll_timeout * 1000),
+    )

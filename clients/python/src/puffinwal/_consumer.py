@@ -1,0 +1,118 @@
+"""Consumers and consumer groups."""
+
+from collections.abc import Iterable
+from concurrent.futures import Future
+from typing import Self, cast
+
+from puffinwal import gateway_pb2 as pb
+from puffinwal._records import ConsumerEvent, LogPage, decode_event
+from puffinwal._rpc import Connection, join_futures, transform_future
+from puffinwal._stream import Stream
+
+# With names of 255 bytes, a request with this many cursors is within the gateway's limit.
+_MAX_CURSOR_COUNT = 10_000
+
+
+class ConsumeStream(Stream):
+    """One Consume call."""
+
+    def __init__(self, connection: Connection) -> None:
+        # A poll stays here until its result is returned. Otherwise an interrupted or cancelled wait would lose
+        # its records, and a later commit would skip them.
+        self._poll: Future[list[ConsumerEvent]] | None = None
+        super().__init__(connection, "Consume")
+
+    def start_open(self, request: pb.OpenConsumer) -> Future["ConsumeStream"]:
+        def get_stream(reply: Future[None]) -> ConsumeStream:
+            if error := reply.exception():
+                self.start_close()
+                raise error
+            return self
+
+        return transform_future(self.start_request(pb.ConsumeRequest(open=request)), get_stream)
+
+    def start_poll(self, max_wait: float) -> Future[list[ConsumerEvent]]:
+        """Returns the current poll. Call `take_events` once it is done."""
+        if self._poll is None:
+            self._poll = self.start_request(
+                pb.ConsumeRequest(poll=pb.PollEvents(max_wait_millis=round(max_wait * 1000))),
+                lambda response: [decode_event(event) for event in response.events],
+            )
+        return self._poll
+
+    def take_events(self) -> list[ConsumerEvent]:
+        poll, self._poll = self._poll, None
+        if poll is None:
+            raise RuntimeError("Another poll of this consumer was pending")
+        return poll.result()
+
+    def poll_events(self, max_wait: float) -> list[ConsumerEvent]:
+        self.start_poll(max_wait).exception()
+        return self.take_events()
+
+    def start_commit(self, events: Iterable[ConsumerEvent]) -> Future[None]:
+        last_records: dict[str, pb.ProcessedRecord] = {}
+        for page in events:
+            if isinstance(page, LogPage) and page.records:
+                record = page.records[-1]
+                if page.log_name not in last_records or last_records[page.log_name].sequence < record.sequence:
+                    last_records[page.log_name] = pb.ProcessedRecord(
+                        log_name=page.log_name,
+                        sequence=record.sequence,
+                        batch_index=record.batch_index,
+                        batch_size=record.batch_size,
+                    )
+        cursors = list(last_records.values())
+        commits = [
+            self.start_request(
+                pb.ConsumeRequest(commit=pb.CommitRecords(last_records=cursors[index : index + _MAX_CURSOR_COUNT]))
+            )
+            for index in range(0, len(cursors), _MAX_CURSOR_COUNT)
+        ]
+        return join_futures(commits)
+
+    def start_close(self) -> Future[None]:
+        self.send_command(None)
+        return self.termination
+
+
+class _ConsumerInstance:
+    def __init__(self, stream: ConsumeStream) -> None:
+        self._stream = stream
+
+    def close(self) -> None:
+        """Stops reading, and waits until the pending commits have ended. The consumer stays registered."""
+        self._stream.start_close().result()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Consumer(_ConsumerInstance):
+    """Follows every log under a prefix. The next open repeats the uncommitted records. One thread polls."""
+
+    def poll_pages(self, max_wait: float) -> list[LogPage]:
+        """Returns the next pages, or none after `max_wait` seconds."""
+        return cast(list[LogPage], self._stream.poll_events(max_wait))
+
+    def commit_pages(self, pages: Iterable[LogPage]) -> Future[None]:
+        """Moves each log's cursor past its pages, or past the last whole batch of a shortened page. Never blocks."""
+        return self._stream.start_commit(pages)
+
+
+class ConsumerGroup(_ConsumerInstance):
+    """One of the instances that divide the logs of a consumer. One thread polls."""
+
+    def poll_events(self, max_wait: float) -> list[ConsumerEvent]:
+        """Returns the next events in order, or none after `max_wait` seconds.
+
+        The call also states that the application has finished with the slots that the previous poll has revoked.
+        """
+        return self._stream.poll_events(max_wait)
+
+    def commit_events(self, events: Iterable[ConsumerEvent]) -> Future[None]:
+        """Like `Consumer.commit_pages`, for the pages among `events`."""
+        return self._stream.start_commit(events)

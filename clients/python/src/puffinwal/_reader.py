@@ -1,0 +1,81 @@
+"""Reads of one log."""
+
+from collections.abc import Iterator
+from concurrent.futures import Future
+from typing import Self
+
+import grpc
+
+from puffinwal import gateway_pb2 as pb
+from puffinwal._records import LogRange, LogRecord, decode_page
+from puffinwal._rpc import Connection
+from puffinwal.errors import ClosedError
+
+
+class PageIterator:
+    """Yields non-empty lists of consecutive records, for one thread. It stops only after its whole range.
+
+    Close it unless it has reached its end; any thread may do that.
+    """
+
+    def __init__(self, connection: Connection, request: pb.ReadRecordsRequest) -> None:
+        self._connection = connection
+        self._call = connection.start_call("ReadRecords", request)
+        self._is_closed = False
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> list[LogRecord]:
+        try:
+            return decode_page(next(self._call)).records
+        except grpc.RpcError as error:
+            if self._is_closed:
+                raise ClosedError("Read is closed") from None
+            raise self._connection.decode_status(error) from None
+
+    def iterate_records(self) -> Iterator[LogRecord]:
+        """Yields the remaining records one at a time."""
+        for page in self:
+            yield from page
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._call.cancel()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Reader:
+    """Reads the committed records of one log, and never fences. Thread-safe, and holds no resources."""
+
+    def __init__(self, connection: Connection, log_name: str) -> None:
+        self.log_name = log_name
+        self._connection = connection
+
+    def get_range(self) -> LogRange:
+        """Returns the readable range, which reflects everything that was acknowledged before the call."""
+        return self._start_get_range().result()
+
+    def replay_records(self, start_sequence: int, end_sequence: int | None = None) -> PageIterator:
+        """Reads up to `end_sequence` or the log's current end. The last page ends with a whole batch."""
+        request = pb.ReadRecordsRequest(
+            log_name=self.log_name, start_sequence=start_sequence, end_sequence=end_sequence
+        )
+        return PageIterator(self._connection, request)
+
+    def tail_records(self, start_sequence: int) -> PageIterator:
+        """Also reads future records. It follows takeovers and waits through the cluster's outages."""
+        request = pb.ReadRecordsRequest(log_name=self.log_name, start_sequence=start_sequence, follow=True)
+        return PageIterator(self._connection, request)
+
+    def _start_get_range(self) -> Future[LogRange]:
+        return self._connection.call_unary(
+            "GetRange",
+            pb.GetRangeRequest(log_name=self.log_name),
+            lambda response: LogRange(response.epoch, response.start_sequence, response.end_sequence),
+        )

@@ -1,0 +1,75 @@
+"""The values that reads, consumers and resolutions return."""
+
+from dataclasses import dataclass
+from enum import Enum
+from typing import NamedTuple
+
+from puffinwal import gateway_pb2 as pb
+
+
+class AppendOutcome(Enum):
+    """The final outcome of an append."""
+
+    COMMITTED = pb.ResolveAppendResponse.COMMITTED
+    ABSENT = pb.ResolveAppendResponse.ABSENT
+
+
+class LogRange(NamedTuple):
+    """The last epoch that opened a log, its truncation point, and the exclusive end of its committed records."""
+
+    epoch: int
+    start_sequence: int
+    end_sequence: int
+
+
+class LogRecord(NamedTuple):
+    """A committed record. One that was appended alone has `batch_index` 0 and `batch_size` 1."""
+
+    sequence: int
+    epoch: int
+    payload: bytes
+    timestamp_millis: int
+    batch_index: int
+    batch_size: int
+
+
+class LogPage(NamedTuple):
+    """Consecutive records of one log, which end with a whole batch."""
+
+    log_name: str
+    records: list[LogRecord]
+
+
+@dataclass(frozen=True)
+class SlotAssigned:
+    """The instance starts to read the slot's logs at their cursors. `token` rises with every assignment."""
+
+    slot: int
+    token: int
+
+
+@dataclass(frozen=True)
+class SlotRevoked:
+    """The instance has stopped reading the slot's logs. Commit or discard their records before the next poll."""
+
+    slot: int
+    token: int
+
+
+ConsumerEvent = LogPage | SlotAssigned | SlotRevoked
+
+
+def decode_page(page: pb.LogPage) -> LogPage:
+    records = [
+        LogRecord(item.sequence, item.epoch, item.payload, item.timestamp_millis, item.batch_index, item.batch_size)
+        for item in page.records
+    ]
+    return LogPage(page.log_name, records)
+
+
+def decode_event(event: pb.ConsumerEvent) -> ConsumerEvent:
+    if event.HasField("slot_assigned"):
+        return SlotAssigned(event.slot_assigned.slot, event.slot_assigned.token)
+    if event.HasField("slot_revoked"):
+        return SlotRevoked(event.slot_revoked.slot, event.slot_revoked.token)
+    return decode_page(event.page)

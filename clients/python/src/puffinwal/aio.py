@@ -1,0 +1,244 @@
+"""The asyncio form of the client. Each class and method behaves like the one with its name in `puffinwal`.
+
+Cancelling a task never cancels its operation: an accepted append may still commit. A cancelled poll or read loses no
+record, and the result of a cancelled open is closed.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any, Self, TypeVar, cast
+
+from puffinwal import _client, _reader, _writer
+from puffinwal._consumer import ConsumeStream
+from puffinwal._records import AppendOutcome, ConsumerEvent, LogPage, LogRange, LogRecord
+from puffinwal.errors import AppendPendingError, ClosedError
+
+__all__ = ["Client", "Consumer", "ConsumerGroup", "PageIterator", "Reader", "Writer"]
+
+T = TypeVar("T")
+
+
+class PageIterator:
+    """Uses one thread until it is closed or has reached its end."""
+
+    def __init__(self, pages: _reader.PageIterator) -> None:
+        self._pages = pages
+        self._executor: ThreadPoolExecutor | None = ThreadPoolExecutor(1, "puffinwal-ReadRecords")
+        self._next_page: Future[list[LogRecord] | None] | None = None
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> list[LogRecord]:
+        if self._next_page is None:
+            if self._executor is None:
+                raise ClosedError("Read is closed")
+            self._next_page = self._executor.submit(next, self._pages, None)
+        page = await asyncio.shield(asyncio.wrap_future(self._next_page))
+        if page is None:
+            self.close()
+            raise StopAsyncIteration
+        self._next_page = None
+        return page
+
+    async def iterate_records(self) -> AsyncIterator[LogRecord]:
+        async for page in self:
+            for record in page:
+                yield record
+
+    def close(self) -> None:
+        self._pages.close()
+        if self._executor is not None:
+            self._executor.shutdown(wait=False)
+            self._executor = None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+
+class Reader:
+    def __init__(self, reader: _reader.Reader) -> None:
+        self.log_name = reader.log_name
+        self._reader = reader
+
+    async def get_range(self) -> LogRange:
+        return await asyncio.wrap_future(self._reader._start_get_range())
+
+    def replay_records(self, start_sequence: int, end_sequence: int | None = None) -> PageIterator:
+        return PageIterator(self._reader.replay_records(start_sequence, end_sequence))
+
+    def tail_records(self, start_sequence: int) -> PageIterator:
+        return PageIterator(self._reader.tail_records(start_sequence))
+
+
+class Writer:
+    def __init__(self, writer: _writer.Writer) -> None:
+        self.log_name = writer.log_name
+        self.epoch = writer.epoch
+        self.start_sequence = writer.start_sequence
+        self.settled_end_sequence = writer.settled_end_sequence
+        self._writer = writer
+
+    @property
+    def committed_end_sequence(self) -> int:
+        return self._writer.committed_end_sequence
+
+    @property
+    def last_timestamp_millis(self) -> int:
+        return self._writer.last_timestamp_millis
+
+    @property
+    def termination(self) -> asyncio.Future[Exception]:
+        return asyncio.wrap_future(self._writer.termination)
+
+    async def append_record(self, payload: bytes, timeout: float | None = None) -> int:
+        return await self.append_batch((payload,), timeout)
+
+    async def append_batch(self, payloads: Sequence[bytes], timeout: float | None = None) -> int:
+        """Prefer `timeout` to a cancellation, because its error tells whether the batch was accepted."""
+        append = None
+        try:
+            async with asyncio.timeout(timeout):
+                while not isinstance(append := self._writer._offer_append(payloads), _writer.PendingAppend):
+                    await asyncio.wrap_future(append)
+                return await asyncio.wrap_future(append.outcome)
+        except TimeoutError:
+            if isinstance(append, _writer.PendingAppend):
+                raise AppendPendingError(self.log_name, self.epoch, append.sequence, append.outcome) from None
+            raise self._writer._create_not_accepted_error(timeout) from None
+
+    def submit_record(self, payload: bytes) -> asyncio.Future[int]:
+        return self.submit_batch((payload,))
+
+    def submit_batch(self, payloads: Sequence[bytes]) -> asyncio.Future[int]:
+        loop = asyncio.get_running_loop()
+        return asyncio.wrap_future(self._writer.submit_batch(payloads), loop=loop)
+
+    async def wait_for_capacity(self, payloads: Sequence[bytes]) -> None:
+        while change := self._writer._find_capacity_wait(payloads):
+            await asyncio.wrap_future(change)
+
+    async def wait_for_commit(self) -> None:
+        await asyncio.wrap_future(self._writer._start_commit_wait())
+
+    def replay_records(self, start_sequence: int) -> PageIterator:
+        return PageIterator(self._writer.replay_records(start_sequence))
+
+    async def verify_ownership(self) -> None:
+        await asyncio.wrap_future(self._writer._start_verify())
+
+    async def truncate_log(self, start_sequence: int) -> None:
+        await asyncio.wrap_future(self._writer._start_truncate(start_sequence))
+
+    async def raise_timestamp(self, min_timestamp_millis: int) -> None:
+        await asyncio.wrap_future(self._writer._start_raise_timestamp(min_timestamp_millis))
+
+    async def delete_log(self) -> None:
+        await self.wait_for_commit()
+        async with self:
+            await asyncio.wrap_future(self._writer._start_delete())
+
+    def close(self) -> None:
+        self._writer.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+
+class _ConsumerInstance:
+    def __init__(self, stream: ConsumeStream) -> None:
+        self._stream = stream
+
+    async def close(self) -> None:
+        await asyncio.wrap_future(self._stream.start_close())
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def _poll_events(self, max_wait: float) -> list[ConsumerEvent]:
+        poll = self._stream.start_poll(max_wait)
+        with suppress(Exception):  # take_events raises it.
+            await asyncio.wrap_future(poll)
+        return self._stream.take_events()
+
+
+class Consumer(_ConsumerInstance):
+    async def poll_pages(self, max_wait: float) -> list[LogPage]:
+        return cast(list[LogPage], await self._poll_events(max_wait))
+
+    def commit_pages(self, pages: Iterable[LogPage]) -> asyncio.Future[None]:
+        return asyncio.wrap_future(self._stream.start_commit(pages))
+
+
+class ConsumerGroup(_ConsumerInstance):
+    async def poll_events(self, max_wait: float) -> list[ConsumerEvent]:
+        return await self._poll_events(max_wait)
+
+    def commit_events(self, events: Iterable[ConsumerEvent]) -> asyncio.Future[None]:
+        return asyncio.wrap_future(self._stream.start_commit(events))
+
+
+class Client:
+    def __init__(
+        self,
+        address: str = _client.DEFAULT_ADDRESS,
+        *,
+        tls_files: _client.TlsFiles | None = None,
+        max_pending_bytes: int = _client.DEFAULT_MAX_PENDING_BYTES,
+    ) -> None:
+        self._client = _client.Client(address, tls_files=tls_files, max_pending_bytes=max_pending_bytes)
+
+    async def open_writer(self, log_name: str, fencing_token: int | None = None) -> Writer:
+        future = self._client._start_open_writer(log_name, fencing_token)
+        return Writer(await _wait_for_open(future, _writer.Writer.close))
+
+    def open_reader(self, log_name: str) -> Reader:
+        return Reader(self._client.open_reader(log_name))
+
+    async def resolve_append(self, log_name: str, epoch: int, sequence: int) -> AppendOutcome:
+        return await asyncio.wrap_future(self._client._start_resolve(log_name, epoch, sequence))
+
+    async def open_consumer(self, consumer_name: str, log_prefix: str) -> Consumer:
+        future = self._client._start_consumer(consumer_name, log_prefix, None)
+        return Consumer(await _wait_for_open(future, ConsumeStream.start_close))
+
+    async def join_group(
+        self,
+        consumer_name: str,
+        log_prefix: str,
+        *,
+        member_name: str | None = None,
+        rebalance_delay: float | None = None,
+        poll_timeout: float | None = None,
+    ) -> ConsumerGroup:
+        options = _client.encode_group_options(member_name, rebalance_delay, poll_timeout)
+        future = self._client._start_consumer(consumer_name, log_prefix, options)
+        return ConsumerGroup(await _wait_for_open(future, ConsumeStream.start_close))
+
+    def close(self) -> None:
+        self._client.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+
+async def _wait_for_open(future: Future[T], close_result: Callable[[T], Any]) -> T:
+    try:
+        return await asyncio.wrap_future(future)
+    except asyncio.CancelledError:
+        future.add_done_callback(lambda done: done.exception() or close_result(done.result()))
+        raise

@@ -1,0 +1,229 @@
+package io.puffinwal.gateway;
+
+import io.grpc.stub.StreamObserver;
+import io.puffinwal.client.LogChange;
+import io.puffinwal.client.LogPage;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.SlotAssigned;
+import io.puffinwal.client.SlotProgress;
+import io.puffinwal.client.SlotRevoked;
+import io.puffinwal.gateway.v1.CommitRecords;
+import io.puffinwal.gateway.v1.ConsumeRequest;
+import io.puffinwal.gateway.v1.ConsumeResponse;
+import io.puffinwal.gateway.v1.ConsumerEvent;
+import io.puffinwal.gateway.v1.OpenConsumer;
+import io.puffinwal.gateway.v1.ProcessedRecord;
+import io.puffinwal.gateway.v1.SlotAssignment;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code Consume} call. It polls the consumer only when its caller polls and has received all
+ * earlier events, so a group sees the caller's own progress.
+ */
+final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeResponse> {
+  /** No request is read while the pending commits have this many cursors. */
+  private static final int MAX_PENDING_CURSOR_COUNT = 65_536;
+
+  private final PuffinClient client;
+
+  /** The part of the consumer's last poll that did not fit in a response. */
+  private final Queue<ConsumerEvent> events = new ArrayDeque<>();
+
+  private @Nullable ConsumerInstance instance;
+  private boolean hasRequestedOpen;
+  private boolean isPollPending;
+  private boolean isClosing;
+  private int pendingCursorCount;
+
+  /** The open, the commits and the close that are running. */
+  private int pendingOperationCount;
+
+  ConsumeCall(StreamObserver<ConsumeResponse> observer, Executor executor, PuffinClient client) {
+    super(observer, executor);
+    this.client = client;
+  }
+
+  @Override
+  void handleRequest(ConsumeRequest request) {
+    long requestId = request.getRequestId();
+    switch (request.getOperationCase()) {
+      case OPEN -> openConsumer(requestId, request.getOpen());
+      case POLL -> pollEvents(requestId, Duration.ofMillis(request.getPoll().getMaxWaitMillis()));
+      case COMMIT -> commitRecords(requestId, request.getCommit());
+      case OPERATION_NOT_SET ->
+          throw new IllegalArgumentException(
+              "The request has no known operation: requestId=" + requestId);
+    }
+  }
+
+  @Override
+  void handleHalfClose() {
+    closeConsumer();
+  }
+
+  @Override
+  void advanceCall() {
+    if (isClosing && pendingOperationCount == 0 && !isPollPending) {
+      completeCall();
+    } else if (pendingCursorCount < MAX_PENDING_CURSOR_COUNT) {
+      readRequestIfReady();
+    }
+  }
+
+  @Override
+  void releaseResources() {
+    closeConsumer();
+  }
+
+  private void openConsumer(long requestId, OpenConsumer open) {
+    if (hasRequestedOpen) {
+      throw new IllegalArgumentException("A call has only one open: requestId=" + requestId);
+    }
+    hasRequestedOpen = true;
+    pendingOperationCount++;
+    runOperation(
+        () -> ConsumerInstance.openInstance(client, open),
+        (opened, failure) -> {
+          pendingOperationCount--;
+          instance = opened;
+          if (isClosing) {
+            closeConsumer();
+          }
+          sendResponse(createResponse(requestId, failure));
+        });
+  }
+
+  private void pollEvents(long requestId, Duration maxWait) {
+    ConsumerInstance consumer = requireInstance(requestId);
+    if (isPollPending) {
+      throw new IllegalArgumentException("An earlier poll is pending: requestId=" + requestId);
+    }
+    if (!events.isEmpty()) {
+      sendEvents(requestId);
+      return;
+    }
+    isPollPending = true;
+    runOperation(
+        () -> consumer.poller().apply(maxWait),
+        (polledEvents, failure) -> {
+          isPollPending = false;
+          if (failure == null) {
+            polledEvents.forEach(this::addEvent);
+            sendEvents(requestId);
+          } else {
+            sendResponse(createResponse(requestId, failure));
+          }
+        });
+  }
+
+  private void commitRecords(long requestId, CommitRecords commit) {
+    ConsumerInstance consumer = requireInstance(requestId);
+    int cursorCount = Math.max(1, commit.getLastRecordsCount());
+    pendingCursorCount += cursorCount;
+    pendingOperationCount++;
+    runOperation(
+        () -> consumer.committer().apply(decodePages(commit)),
+        (_, failure) -> {
+          pendingCursorCount -= cursorCount;
+          pendingOperationCount--;
+          sendResponse(createResponse(requestId, failure));
+        });
+  }
+
+  private void closeConsumer() {
+    isClosing = true;
+    ConsumerInstance consumer = instance;
+    instance = null;
+    if (consumer != null) {
+      pendingOperationCount++;
+      runOperation(
+          () -> CompletableFuture.runAsync(consumer.closer(), Thread::startVirtualThread),
+          (_, _) -> {
+            pendingOperationCount--;
+            advanceUnlessEnded();
+          });
+    }
+  }
+
+  private ConsumerInstance requireInstance(long requestId) {
+    if (instance == null) {
+      throw new IllegalArgumentException("No open has succeeded yet: requestId=" + requestId);
+    }
+    return instance;
+  }
+
+  private void addEvent(io.puffinwal.client.ConsumerEvent event) {
+    ConsumerEvent.Builder message = ConsumerEvent.newBuilder();
+    switch (event) {
+      case LogPage(String logName, List<LogRecord> records) ->
+          Pages.encodePages(logName, records)
+              .forEach(page -> events.add(message.setPage(page).build()));
+      case SlotAssigned(int slot, long token) ->
+          events.add(message.setSlotAssigned(encodeAssignment(slot, token)).build());
+      case SlotRevoked(int slot, long token) ->
+          events.add(message.setSlotRevoked(encodeAssignment(slot, token)).build());
+      case LogChange _, SlotProgress _ ->
+          throw new IllegalStateException("No option has requested this event: event=" + event);
+    }
+  }
+
+  private void sendEvents(long requestId) {
+    ConsumeResponse.Builder response = createResponse(requestId, null);
+    int responseBytes = 0;
+    while (responseBytes < TARGET_RESPONSE_BYTES && !events.isEmpty()) {
+      ConsumerEvent event = events.remove();
+      response.addEvents(event);
+      responseBytes += event.getSerializedSize();
+    }
+    sendResponse(response);
+  }
+
+  private void sendResponse(ConsumeResponse.Builder response) {
+    if (!hasEnded()) {
+      responses.onNext(response.build());
+      advanceCall();
+    }
+  }
+
+  private static ConsumeResponse.Builder createResponse(
+      long requestId, @Nullable Throwable failure) {
+    ConsumeResponse.Builder response = ConsumeResponse.newBuilder().setRequestId(requestId);
+    return failure == null ? response : response.setFailure(Failures.encodeFailure(failure));
+  }
+
+  private static SlotAssignment encodeAssignment(int slot, long token) {
+    return SlotAssignment.newBuilder().setSlot(slot).setToken(token).build();
+  }
+
+  /** A commit uses only a page's end, so each page has one record without a payload. */
+  private static List<LogPage> decodePages(CommitRecords commit) {
+    List<LogPage> pages = new ArrayList<>();
+    for (ProcessedRecord record : commit.getLastRecordsList()) {
+      long sequence = record.getSequence();
+      int batchIndex = record.getBatchIndex();
+      if (batchIndex < 0
+          || batchIndex >= record.getBatchSize()
+          || sequence < batchIndex
+          || sequence == Long.MAX_VALUE) {
+        throw new IllegalArgumentException(
+            "No record has these fields: log=%s sequence=%d batchIndex=%d batchSize=%d"
+                .formatted(record.getLogName(), sequence, batchIndex, record.getBatchSize()));
+      }
+      long lastSequence =
+          batchIndex + 1 == record.getBatchSize() ? sequence : sequence - batchIndex - 1;
+      if (lastSequence >= 0) {
+        pages.add(
+            new LogPage(record.getLogName(), List.of(new LogRecord(lastSequence, 0, new byte[0]))));
+      }
+    }
+    return pages;
+  }
+}

@@ -1,0 +1,117 @@
+package io.puffinwal.gateway;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.LogReader;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.gateway.v1.ConsumeRequest;
+import io.puffinwal.gateway.v1.ConsumeResponse;
+import io.puffinwal.gateway.v1.GatewayGrpc;
+import io.puffinwal.gateway.v1.GetRangeRequest;
+import io.puffinwal.gateway.v1.LogPage;
+import io.puffinwal.gateway.v1.LogRange;
+import io.puffinwal.gateway.v1.ReadRecordsRequest;
+import io.puffinwal.gateway.v1.ResolveAppendRequest;
+import io.puffinwal.gateway.v1.ResolveAppendResponse;
+import io.puffinwal.gateway.v1.ResolveAppendResponse.Outcome;
+import io.puffinwal.gateway.v1.WriteRequest;
+import io.puffinwal.gateway.v1.WriteResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Starts each call. Its methods run on the transport's threads, and never block. */
+final class GatewayService extends GatewayGrpc.GatewayImplBase {
+  private final PuffinClient client;
+  private final Executor executor;
+  private final Budget writerBudget;
+  private final Budget queueBudget;
+
+  GatewayService(PuffinClient client, Executor executor, GatewayLimits limits) {
+    this.client = client;
+    this.executor = executor;
+    writerBudget = new Budget("maxWriterCount", limits.maxWriterCount());
+    queueBudget = new Budget("maxQueuedBytes", limits.maxQueuedBytes());
+  }
+
+  @Override
+  public StreamObserver<WriteRequest> write(StreamObserver<WriteResponse> observer) {
+    return new WriteCall(observer, executor, client, writerBudget, queueBudget);
+  }
+
+  @Override
+  public StreamObserver<ConsumeRequest> consume(StreamObserver<ConsumeResponse> observer) {
+    return new ConsumeCall(observer, executor, client);
+  }
+
+  @Override
+  public void readRecords(ReadRecordsRequest request, StreamObserver<LogPage> observer) {
+    var call = new ReadCall(observer, executor, request.getLogName());
+    call.executeTask(
+        () -> {
+          LogReader reader = client.openReader(request.getLogName());
+          long start = request.getStartSequence();
+          long end = request.hasEndSequence() ? request.getEndSequence() : Long.MAX_VALUE;
+          (request.getFollow() ? reader.tailRecords(start) : reader.replayRecords(start, end))
+              .subscribe(call);
+        });
+  }
+
+  @Override
+  public void resolveAppend(
+      ResolveAppendRequest request, StreamObserver<ResolveAppendResponse> observer) {
+    answerCall(
+        observer,
+        () ->
+            client
+                .resolveAppend(request.getLogName(), request.getEpoch(), request.getSequence())
+                .thenApply(GatewayService::encodeOutcome));
+  }
+
+  @Override
+  public void getRange(GetRangeRequest request, StreamObserver<LogRange> observer) {
+    answerCall(
+        observer,
+        () ->
+            client
+                .openReader(request.getLogName())
+                .getRange()
+                .thenApply(GatewayService::encodeRange));
+  }
+
+  private static ResolveAppendResponse encodeOutcome(AppendOutcome outcome) {
+    return ResolveAppendResponse.newBuilder()
+        .setOutcome(
+            switch (outcome) {
+              case COMMITTED -> Outcome.COMMITTED;
+              case ABSENT -> Outcome.ABSENT;
+            })
+        .build();
+  }
+
+  private static LogRange encodeRange(io.puffinwal.client.LogRange range) {
+    return LogRange.newBuilder()
+        .setEpoch(range.epoch())
+        .setStartSequence(range.startSequenceInclusive())
+        .setEndSequence(range.endSequenceExclusive())
+        .build();
+  }
+
+  private static <T> void answerCall(
+      StreamObserver<T> observer, Supplier<CompletableFuture<T>> operation) {
+    // With a handler, a response to a cancelled call is dropped without an exception.
+    ((ServerCallStreamObserver<T>) observer).setOnCancelHandler(() -> {});
+    var _ =
+        Failures.startOperation(operation)
+            .whenComplete(
+                (response, failure) -> {
+                  if (failure == null) {
+                    observer.onNext(response);
+                    observer.onCompleted();
+                  } else {
+                    observer.onError(Failures.encodeStatus(failure));
+                  }
+                });
+  }
+}

@@ -1,0 +1,90 @@
+package io.puffinwal.gateway;
+
+import io.grpc.stub.StreamObserver;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.gateway.v1.LogPage;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Flow;
+import org.jspecify.annotations.Nullable;
+
+/** One {@code ReadRecords} call. It asks for a page only when it has sent the previous one. */
+final class ReadCall extends StreamingCall<LogPage> implements Flow.Subscriber<List<LogRecord>> {
+  private final String logName;
+  private final Queue<LogPage> pages = new ArrayDeque<>();
+  private Flow.@Nullable Subscription subscription;
+  private boolean isAwaitingPage;
+
+  /** Ends the call as the stream has ended, once {@link #pages} are sent. */
+  private @Nullable Runnable endCall;
+
+  ReadCall(StreamObserver<LogPage> observer, Executor executor, String logName) {
+    super(observer, executor);
+    this.logName = logName;
+  }
+
+  @Override
+  public void onSubscribe(Flow.Subscription newSubscription) {
+    executeTask(
+        () -> {
+          subscription = newSubscription;
+          if (hasEnded()) {
+            newSubscription.cancel();
+          }
+          advanceUnlessEnded();
+        });
+  }
+
+  @Override
+  public void onNext(List<LogRecord> records) {
+    executeTask(
+        () -> {
+          isAwaitingPage = false;
+          pages.addAll(Pages.encodePages(logName, records));
+          advanceUnlessEnded();
+        });
+  }
+
+  @Override
+  public void onError(Throwable cause) {
+    endAfterPages(() -> failCall(cause));
+  }
+
+  @Override
+  public void onComplete() {
+    endAfterPages(this::completeCall);
+  }
+
+  @Override
+  void advanceCall() {
+    while (responses.isReady() && !pages.isEmpty()) {
+      responses.onNext(pages.remove());
+    }
+    if (!pages.isEmpty()) {
+      return;
+    }
+    if (endCall != null) {
+      endCall.run();
+    } else if (subscription != null && !isAwaitingPage && responses.isReady()) {
+      isAwaitingPage = true;
+      subscription.request(1);
+    }
+  }
+
+  @Override
+  void releaseResources() {
+    if (subscription != null) {
+      subscription.cancel();
+    }
+  }
+
+  private void endAfterPages(Runnable action) {
+    executeTask(
+        () -> {
+          endCall = action;
+          advanceUnlessEnded();
+        });
+  }
+}

@@ -1,0 +1,54 @@
+package io.puffinwal.gateway;
+
+import io.grpc.ManagedChannel;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.gateway.v1.GatewayGrpc;
+import io.puffinwal.testkit.TestCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+
+/** A cluster and a gateway with low limits, for each test. */
+@Timeout(120)
+abstract class GatewayFixture {
+  static final int MAX_PENDING_APPEND_COUNT = 64;
+  static final GatewayLimits LIMITS = new GatewayLimits(40, 100, 6 << 20);
+
+  TestCluster cluster;
+  PuffinClient client;
+  GatewayServer server;
+  ManagedChannel channel;
+  GatewayGrpc.GatewayBlockingStub stub;
+
+  @BeforeEach
+  void startGateway() throws IOException {
+    cluster = TestCluster.start();
+    client =
+        cluster
+            .createClientBuilder()
+            .setOperationTimeout(Duration.ofSeconds(60))
+            .setMaxPendingAppendsPerLog(MAX_PENDING_APPEND_COUNT)
+            .build();
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    server = new GatewayServer(client, address, null, LIMITS);
+    channel =
+        NettyChannelBuilder.forAddress(server.getAddress())
+            .usePlaintext()
+            .flowControlWindow(256 << 10)
+            .build();
+    stub = GatewayGrpc.newBlockingStub(channel);
+  }
+
+  @AfterEach
+  void stopGateway() {
+    channel.shutdownNow();
+    server.close();
+    client.close();
+    cluster.close();
+  }
+}
