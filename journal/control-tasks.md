@@ -36,7 +36,7 @@ A control task only delays a value, so the question for each is whether the netw
 |---|---|
 | A read | The known state and the promise count are taken when the read starts, as before, and the next read starts only after this one is verified. The task is a slower response |
 | A peer's copy | It could always arrive at any time |
-| A delta from the watch | **Not the same.** ZooKeeper delivers a notification before a later read's response, but two tasks may finish in either order. A delta of a state that the store then loses could be accepted after a read has ended the promise, and the rebuild would omit a state that this node uses. So the result is dropped if a refusal or a promise came during the task, and a read follows. `dropsLostStateWhoseDecodingOutlastsPromise` fails without that |
+| A delta from the watch | **Not the same.** ZooKeeper delivers a notification before a later read's response, but two tasks may finish in either order. A delta of a state that the store then loses could be accepted after a read has ended the promise, and the rebuild would omit a state that this node uses. So the result is dropped if a refusal or a promise came during the task, and a read follows. `dropsLostStateWhoseDecodingOutlastsPromise` fails without that. This argument missed a delta that *arrives* during a promise, which a [review](changed-tests-0.4.md#two-changes-read-for-wrong-answers) found. Such a delta now only causes a read |
 | A write | It is sent only if the store is open and not refused, and the latest version is still its base. Otherwise all changes run again. The compare-and-set names the base's bytes, as before |
 | "Nothing to do" | It still completes a change only if the base was read after the change's submission |
 | A plan | It is computed inside the write, from the state that it replaces and the observations at that attempt. A reused plan had an equal state and equal assessments, apart from rates and sizes, which are at most 0.3 s old. A deposed controller still changes nothing. Safety never depended on a plan |

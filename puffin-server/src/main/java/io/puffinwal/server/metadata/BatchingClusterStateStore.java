@@ -508,9 +508,16 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   }
 
   private void handleWatchedValue(MetadataStore.VersionedValue value) {
-    if (!isStopped && value.value().length > 0) {
-      watchedDelta = new StoredStateDelta(value.value());
-      applyDelta(watchedDelta);
+    if (isStopped || value.value().length == 0) {
+      return;
+    }
+    var delta = new StoredStateDelta(value.value());
+    if (endedPromiseCount < promiseCount) {
+      // The store may have lost this state, and a read may end the promise before it is decoded.
+      readAfterDelta(delta);
+    } else {
+      watchedDelta = delta;
+      applyDelta(delta);
     }
   }
 

@@ -400,6 +400,39 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
     assertThat(store.findRefusal()).isEmpty();
   }
 
+  /** The notification arrives after the promise, and before the response that ends the promise. */
+  @Test
+  void dropsLostStateWhoseNotificationArrivesDuringPromise() {
+    writeFirstSuccessor();
+    var backup = metadata.copyValues();
+    setControlTaskDuration(Duration.ofMillis(500));
+    changeState(state -> state.withController("b0"));
+    metadata.dropNotifications(loop);
+    metadata.restoreValues(backup);
+    store.promiseRebuild(0);
+    scheduler.runFor(Duration.ofMillis(100));
+
+    endPromiseAndAssertBaseRemains();
+  }
+
+  /** The second notification waits for the first one's control task, which outlasts the promise. */
+  @Test
+  void dropsLostStateWhoseNotificationIsQueuedDuringPromise() {
+    writeFirstSuccessor();
+    var backup = metadata.copyValues();
+    setControlTaskDuration(Duration.ofMillis(500));
+    changeState(state -> state.withController("b0"));
+    scheduler.runFor(Duration.ofMillis(100));
+    setControlTaskDuration(Duration.ofMillis(1));
+    changeState(state -> state.withController("c0"));
+    metadata.dropNotifications(loop);
+    metadata.restoreValues(backup);
+    store.promiseRebuild(0);
+    scheduler.runFor(Duration.ofMillis(100));
+
+    endPromiseAndAssertBaseRemains();
+  }
+
   @Test
   void appliesLastDeltaThatArrivesDuringDecoding() {
     writeFirstSuccessor();
@@ -461,6 +494,16 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
     changeState(state -> state.withTombstoneGeneration(1));
     // This ends between two periodic reads.
     scheduler.runFor(Duration.ofMillis(200));
+  }
+
+  private void endPromiseAndAssertBaseRemains() {
+    setControlTaskDuration(Duration.ofMillis(1));
+    store.refresh(() -> completedCount++);
+    runUntilIdle();
+
+    assertThat(store.getLatest().state().version()).isOne();
+    assertThat(store.findRefusal()).isEmpty();
+    assertThat(completedCount).isOne();
   }
 
   private void setControlTaskDuration(Duration duration) {
