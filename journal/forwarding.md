@@ -84,7 +84,7 @@ No rule changes, but three of them now meet a forwarder.
 - **Rights.** The target accepts a caller's identity only from a node, which can change any replica anyway. It repeats the checks of a handshake with its own rules, and audits the caller. It cannot verify the caller's certificate, so a client that only the forwarder trusts gets the rights of its principal.
 
 The simulator presents a forwarded request to its faults and its oracle as a message from the caller, so every invariant applies unchanged. In the random seeds, 70% of the clients treat zones of two or three nodes as large.
-Forwarding between nodes needs four nodes per zone, which only scenario tests and `bench/scale` have. Clones are tested on direct connections only; `HedgedCallTest` covers the hedge.
+Forwarding between nodes needs four nodes per zone, which only scenario tests and `bench/scale` have. `RestoredWriterTest` runs clones on forwarded paths, and `HedgedCallTest` covers the count of losses.
 
 ## What else had to change
 

@@ -2,6 +2,7 @@ package io.puffinwal.simulation.server;
 
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Connection;
@@ -14,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,22 +36,26 @@ final class ClientCopy implements EventLoop, Network {
   private int connectionCount;
 
   private ClientCopy(
-      ScriptedCluster cluster, String hostName, long seed, @Nullable ClientCopy original) {
+      ScriptedCluster cluster,
+      String hostName,
+      long seed,
+      PuffinClientBuilder builder,
+      @Nullable ClientCopy original) {
     this.cluster = cluster;
     process = cluster.createProcess(hostName);
     clockProcess = original == null ? process : original.process;
     random = new RandomSource(seed);
     usesNetwork = original == null;
-    client =
-        PuffinClient.createBuilder(String.join(",", cluster.listEndpoints())).build(this, this);
+    client = builder.build(this, this);
   }
 
   /** Returns the original on host "copy0", then its snapshots on "copy1" and so on. */
-  static List<ClientCopy> startCopies(ScriptedCluster cluster, long seed, int snapshotCount) {
-    ClientCopy original = new ClientCopy(cluster, "copy0", seed, null);
+  static List<ClientCopy> startCopies(
+      ScriptedCluster cluster, long seed, int snapshotCount, PuffinClientBuilder builder) {
+    ClientCopy original = new ClientCopy(cluster, "copy0", seed, builder, null);
     List<ClientCopy> copies = new ArrayList<>(List.of(original));
     for (int number = 1; number <= snapshotCount; number++) {
-      copies.add(new ClientCopy(cluster, "copy" + number, seed, original));
+      copies.add(new ClientCopy(cluster, "copy" + number, seed, builder, original));
     }
     original.snapshots.addAll(copies.subList(1, copies.size()));
     return copies;
@@ -67,9 +73,16 @@ final class ClientCopy implements EventLoop, Network {
     usesNetwork = true;
     process.resume();
     if (areConnectionsReset) {
-      copiedConnections.forEach(
-          connection -> connection.notifyListener(listener -> listener.handleClose("reset")));
+      resetCopiedConnections(_ -> true);
     }
+  }
+
+  /** Resets this snapshot's old connections to the selected addresses. */
+  void resetCopiedConnections(Predicate<String> addressFilter) {
+    copiedConnections.stream()
+        .filter(connection -> addressFilter.test(connection.address))
+        .forEach(
+            connection -> connection.notifyListener(listener -> listener.handleClose("reset")));
   }
 
   /** Makes the renewal of this snapshot's old connections due. */
@@ -81,7 +94,7 @@ final class ClientCopy implements EventLoop, Network {
   public Connection connect(
       String address, TrafficClass trafficClass, ConnectionListener listener) {
     if (!usesNetwork) {
-      copiedConnections.add(new DiscardingConnection(listener));
+      copiedConnections.add(new DiscardingConnection(address, listener));
       return copiedConnections.getLast();
     }
     int connectionIndex = connectionCount++;
@@ -135,11 +148,13 @@ final class ClientCopy implements EventLoop, Network {
   }
 
   private static final class DiscardingConnection implements Connection {
+    private final String address;
     private final ConnectionListener listener;
     private long expiryMillis = NO_EXPIRY;
     private boolean isClosed;
 
-    DiscardingConnection(ConnectionListener listener) {
+    DiscardingConnection(String address, ConnectionListener listener) {
+      this.address = address;
       this.listener = listener;
     }
 

@@ -10,13 +10,19 @@ import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeUnknownException;
+import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.writer.WriterHandle;
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.replica.NodeMetrics;
+import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.runtime.RandomSource;
+import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +46,7 @@ class RestoredWriterTest {
   private static final int ORIGINAL = 0;
   private static final int RESTORED = 1;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
 
   private record Append(int copyIndex, String payload, CompletableFuture<Long> outcome) {}
 
@@ -400,17 +407,71 @@ class RestoredWriterTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void threeCopiesAtOnceWriteOneHistory(long seed) {
+    openWriters(seed);
+
     runThreeCopies(seed, /* maxBatchSize= */ 1);
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void threeCopiesAtOnceSplitNoBatch(long seed) {
+    openWriters(seed);
+
     runThreeCopies(seed, /* maxBatchSize= */ 3);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void threeCopiesWithForwardedCallsWriteOneHistory(long seed) {
+    openForwardingWriters(seed);
+
+    runThreeCopies(seed, /* maxBatchSize= */ 3);
+  }
+
+  /**
+   * Both copies roll at the same index of the metadata log. Only zone a has the original's entry.
+   * After a reset, the restored copy has new connections to its spares when its hedges are due.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "false, 1"})
+  void restoredCopyForwardsNoConflictingEntry(boolean areSparesReset, int rollDelaySeconds) {
+    int partition = openForwardingWriters(2);
+    List<Delivery> originalRequests = recordWriteRequests(ORIGINAL);
+    List<Delivery> restoredRequests = recordWriteRequests(RESTORED);
+    IntStream.range(0, copies.size()).forEach(index -> rollSegment(index, partition));
+    cluster.runFor(Duration.ofMillis(200));
+    assertThat(originalRequests).hasSize(3).allMatch(delivery -> delivery.envelope() != null);
+    List<String> forwarderAddresses =
+        originalRequests.stream()
+            .map(delivery -> delivery.connection().getPeerProcess().getHost().name())
+            .map(nodeId -> cluster.getNode(nodeId).getAddress())
+            .toList();
+    copies.get(ORIGINAL).takeSnapshot();
+    cluster.cutLinks(
+        (source, destination) -> source.equals("copy0") && !destination.startsWith("a"));
+    Runnable reconnect =
+        cluster.cutLinks(
+            (source, destination) ->
+                !source.equals("copy0") && source.startsWith("a") != destination.startsWith("a"));
+    rollSegment(ORIGINAL, partition);
+    cluster.runFor(Duration.ofMillis(20));
+    copies.get(ORIGINAL).process.kill();
+    assertThat(originalRequests).hasSize(4);
+
+    copies.get(RESTORED).restoreSnapshot(2, false);
+    copies
+        .get(RESTORED)
+        .resetCopiedConnections(address -> areSparesReset && !forwarderAddresses.contains(address));
+    cluster.runFor(Duration.ofSeconds(rollDelaySeconds));
+    rollSegment(RESTORED, 1 - partition);
+    assertThat(waitForValue(appendRecord(RESTORED, "restored"))).isEqualTo(1);
+    reconnect.run();
+
+    assertThat(checkHistory()).containsExactly("shared", "restored");
+    assertThat(restoredRequests.getFirst().message().getType()).isEqualTo(MessageType.SEAL);
+  }
+
   private void runThreeCopies(long seed, int maxBatchSize) {
-    openWriters(seed);
     RandomSource random = new RandomSource(seed);
     if (random.nextBoolean()) {
       IntStream.range(0, copies.size()).forEach(index -> appendRecord(index, "pending"));
@@ -426,11 +487,12 @@ class RestoredWriterTest {
         copies.get(runningIndexes.size()).restoreSnapshot(random.nextLong(), random.nextBoolean());
         runningIndexes.add(runningIndexes.size());
       } else if (action < 4) {
-        reconnects.add(cutLinks("copy" + copyIndex, random.pickElement(ScriptedCluster.NODE_IDS)));
+        reconnects.add(
+            cutLinks("copy" + copyIndex, random.pickElement(cluster.listNodes()).getId()));
       } else if (action < 6 && !reconnects.isEmpty()) {
         reconnects.remove(random.nextInt(reconnects.size())).run();
       } else if (action == 6) {
-        ((WriterHandle) writers.get(copyIndex)).rollSegment(random.nextInt(2));
+        rollSegment(copyIndex, random.nextInt(2));
       } else {
         String prefix = "copy" + copyIndex + " step" + step + " record";
         appendBatch(
@@ -450,7 +512,52 @@ class RestoredWriterTest {
 
   private void openWriters(long seed) {
     cluster = ScriptedCluster.startWithoutOracle(seed, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE);
-    copies = ClientCopy.startCopies(cluster, seed, 2);
+    startCopies(seed, PuffinClient.createBuilder(String.join(",", cluster.listEndpoints())));
+  }
+
+  /** Returns the segment's partition. The other one has the metadata log. */
+  private int openForwardingWriters(long seed) {
+    cluster =
+        ScriptedCluster.startWithoutOracle(
+            seed, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, /* nodesPerZone= */ 6);
+    startCopies(
+        seed,
+        PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
+            .setPlacementPolicy(PlacementPolicy.HASH)
+            .setForwarding(1, 2, IDLE_TIMEOUT));
+    int partition = 1 - cluster.getState().getMetadataLogId(LogName.of(LOG_NAME)).partition();
+    IntStream.range(0, copies.size()).forEach(index -> rollSegment(index, partition));
+    // The direct connections to the voters of the metadata log close.
+    cluster.runFor(IDLE_TIMEOUT.multipliedBy(3));
+    return partition;
+  }
+
+  /** Returns a list that receives each further SEAL and APPEND request of a copy. */
+  private List<Delivery> recordWriteRequests(int copyIndex) {
+    List<Delivery> deliveries = new ArrayList<>();
+    cluster
+        .machines
+        .getNetwork()
+        .addObserver(
+            new SimulatedNetwork.Observer() {
+              @Override
+              public void observeDelivery(Delivery delivery) {
+                MessageType type = delivery.message().getType();
+                if (delivery.sender() == copies.get(copyIndex).process
+                    && (type == MessageType.SEAL || type == MessageType.APPEND)) {
+                  deliveries.add(delivery);
+                }
+              }
+            });
+    return deliveries;
+  }
+
+  private void rollSegment(int copyIndex, int partition) {
+    ((WriterHandle) writers.get(copyIndex)).rollSegment(partition);
+  }
+
+  private void startCopies(long seed, PuffinClientBuilder builder) {
+    copies = ClientCopy.startCopies(cluster, seed, 2, builder);
     List<CompletableFuture<LogWriter>> opens =
         copies.stream().map(copy -> copy.client.openWriter(LOG_NAME)).toList();
     writers = opens.stream().map(this::waitForValue).toList();
