@@ -114,3 +114,56 @@ The new checks of batches have three gaps:
 - The comparison of each unknown append and the corrected argument of the [token offset](token-offset.md) gave no wrong answer by reading. One race costs availability: an opener that has read the offset can fence an owner who has just cleared it, and then fail.
 - `writersLeaveANodeThatFillsDuringAZoneOutage` tests its name only indirectly, because the faulted writer's own move satisfies its count.
 - Not reviewed: the oracle's acceptance of new consumer ids after a statement at level 5.
+
+## A fourth review: forwarding, control tasks, admission and the revert of history numbers
+
+The reviewer (a model) had written none of these changes. Unless a row names a run, its verdict comes from reading.
+
+### Looser, and restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `repairLeavesSpaceForAppendsAndContinuesOnceThereIsMore` | A shared helper gave the repair 30 s instead of 20 s | It has 20 s again, and passes. Only the new test waits longer |
+| `CursorsTest` | The revert deleted the cursor bytes and the digest that 0.3.1 computes, which do not depend on history numbers | Restored, and passes |
+| `GivenUpDiskTest` | The revert deleted all tests of that design. I ran six of them. One passes, three fail because the consumer stops or starts earlier, and two show a consumer that misses the loss | The one is back, and the two are expected failures. KI-8 did not mention the lost creation of a log |
+| `appendsThatOutrunCompactionWaitInsteadOfBeingRefused` | It got another workload in a commit about placement | The old workload still passes, and is a second test |
+| `fullClusterMovesNothingAndStillAnswersReads` | The reserve now accepts heartbeats, so a log limit refuses them instead. The assertions are the same, but no test had the plain full cluster | A second test has it |
+
+### Accepted
+
+| Test or rule | Verdict |
+|---|---|
+| `delaysNoReplayBehindThoseWithoutAQuorum` | As strict. A forwarder now bypasses the partition, so only the added filter leaves these replays without a quorum. The bounds are the same |
+| `truncationFreesFullFormerMember` | The set-up was wrong: garbage does not keep a node full. The top-up runs only where the precondition would fail, which is still asserted, and the checks after the truncation are the same. It would hide a node that stops being full too early |
+| A forwarded request counts as its caller's | As strict. Without it, the rules for clients would skip these requests. The caller is the last process of that host that has forwarded one. No rule compares a relayed response with the target's; only the checks of the clients' results cover that |
+| Filters of `STORE_CURSORS` | As strict: they match batches too. The one in `openWaitsForAQuorumOfEveryPartition` does not, but that test fails if its filter misses |
+| The oracle's resets of cursors | Stricter: the exemption after a statement at level 5 is gone |
+| The other effects of the revert | `GivenUpDiskTest` and `CursorsTest` equalled their state before the design. The writers' tests moved unchanged. `FalseStatementSeedTest` now passes for any assertion error, so its 60 seeds guard no other invariant |
+| `tombstoneStaysWhileAForwardedGenerationQueryIsUnanswered`, `fencedTruncationAtALaggingVoterRemovesNoRecord` | The same faults and assertions, at level 5, because level 6 removes the faulty voter. No scripted test has these cases at level 6 before that removal. Three expected failures beside them now pass, on five seeds instead of one |
+| `UnsentRecordsTest` | No fix, but a limit outside the fault model, which the manual states. It asserts the refusal, the log's name in it, and the removal after a deletion |
+| The zone proxy | The same faults: a block holds bytes, handshakes and closures, the queue has 256 chunks, and a failed write is silent. Three tests are new. `ModuleRulesTest` exempts only its package |
+| `RunningNodeTest` without a certificate | An intended change. `/metrics` answers 403 with a fixed text. The two probes are the only other routes, and hide the cause. No test offers an untrusted certificate to this port, and none did before |
+| `ElectionRestartTest` | As strict. The third server synchronizes once first, and the test still waits for the receiver's failure |
+| `ZooKeeperMetadataStoreTest` | An equal second initialization now succeeds by design, and four different ones are refused |
+| `FlushTriggerTest` | No fault test. Its exact intervals follow the new rule, and it has one more case |
+| `FaultRunIT` | The same kinds in the same order. It omits the three new ones |
+| `QuotaScenarioTest`, `SecurityRulesTest`, `BatchingClusterStateStoreTest` | Stricter: a deletion at the limit, a further section, and deltas that really apply |
+| `bench/` and `bin/` | No limit was raised. A slow disk now delays `fsync` too, and a run fails if no controller publishes a loss |
+
+### Two changes read for wrong answers
+
+**[Control tasks](control-tasks.md) broke R23 in one case.** A delta was dropped only if a promise came *during* its task. But the promise can come first: the notification of a state that the store has since lost arrives,
+a read ends the promise while the delta is decoded or queued, and the node accepts that state. A rebuild that relies on the promise omits it. The read wins easily, because equal bytes need no decoding.
+Two tests of the store show this, and fail without the fix. I did not extend it to a wrong answer for a client. **Safety:** a delta that arrives during a promise now only causes a read, so the node accepts fewer states than before.
+
+My first two versions of these tests passed without the fix, because no delta applies to version 0. I found nothing in reused plans, in joins that are recorded late (the write compares their generation),
+or in the slices (memberships and the end of outdated joins are not sliced).
+
+**[Forwarding](forwarding.md) gave no wrong answer.** Votes name their member, a time sample starts before the first attempt, and a writer's call checks the path on which it is then sent.
+
+| New test in `RestoredWriterTest` | Result |
+|---|---|
+| `restoredCopyForwardsNoConflictingEntry` | Passes. It fails if a hedge may use an unconfirmed spare, and if a forwarded call needs no confirmation |
+| `threeCopiesWithForwardedCallsWriteOneHistory` | Passes. 15 of its 20 seeds forward a seal or an entry. It detects neither of those two defects |
+
+No scenario reaches the hedge's count of losses: a call usually times out long before the witnesses do.

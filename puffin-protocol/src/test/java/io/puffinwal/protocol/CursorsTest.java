@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -57,6 +58,17 @@ class CursorsTest {
     assertThat(ascending)
         .map(cursors -> cursors.getSequence(List.of(1L)))
         .containsExactly(4L, 5L, 5L, 5L, 6L, (1L << 47) - 1, 1L << 47);
+  }
+
+  /** Release 0.3.1 has computed the bytes and the digest. */
+  @Test
+  void cursorsKeepTheirBytesAndDigest() {
+    byte[] encoded = HexFormat.of().parseHex("02fffffffffffffffe88805000000000000000020a");
+    Cursors cursors = Cursors.of(2, 10).mergeWith(Cursors.of(1, 20, 7));
+
+    assertThat(Wire.decode(Unpooled.wrappedBuffer(encoded), Cursors::decode)).isEqualTo(cursors);
+    assertThat(Wire.encode(cursors::encode)).isEqualTo(encoded);
+    assertThat(cursors.computeDigest()).isEqualTo(5829124644549993599L);
   }
 
   @Test

@@ -272,6 +272,25 @@ class GroupFailoverTest extends GroupScenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void fullClusterThatAcceptsHeartbeatsMovesNothing() {
+    simulation.startGroup(3, LOG_NAMES);
+    SimulatedMember member = getOrdinaryMember();
+
+    int takeoverCount =
+        countTakeovers(
+            () -> {
+              simulation.fillNodes(simulation.cluster.listNodes(), 30_000);
+              simulation.waitForValue(
+                  simulation.workload.sendRequest(
+                      member, member.listServedLogs().getFirst(), false));
+              simulation.expandNodes();
+              simulation.waitUntilStable();
+            });
+
+    assertThat(takeoverCount).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void memberWhoseHeartbeatsAreRefusedForLackOfSpaceKeepsItsLogs() {
     simulation.startGroup(3, LOG_NAMES);
     simulation.runMillis(30_000);

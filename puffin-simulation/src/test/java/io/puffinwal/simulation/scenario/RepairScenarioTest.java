@@ -60,10 +60,14 @@ class RepairScenarioTest extends Scenario {
 
   @RepeatedTest(2)
   void repairOfRecordsWithOneCopyLeavesSpaceForAppends() {
-    repairOntoSmallVolume(() -> getVoter(ZONE_C).crash());
+    repairOntoSmallVolume(
+        () -> {
+          runMillis(10_000);
+          getVoter(ZONE_C).crash();
+        });
   }
 
-  private void repairOntoSmallVolume(Runnable afterJoin) {
+  private void repairOntoSmallVolume(Runnable afterStart) {
     startCluster(
         createSettings(1).withStore(StoreSettings.createDefault(32 << 20).withFileBytes(64 << 10)));
     SimulatedWriter writer = openWriter();
@@ -77,8 +81,7 @@ class RepairScenarioTest extends Scenario {
     node.getDisk().setVolumeBytes(16 << 20);
 
     node.start();
-    runMillis(10_000);
-    afterJoin.run();
+    afterStart.run();
     runMillis(20_000);
 
     assertThat(node.getStore().getStatistics().liveBytes()).isGreaterThan(10 << 20);

@@ -78,6 +78,16 @@ class SaturationScenarioTest extends Scenario {
     assertThat(countPath(RarePath.RESULT_FULL)).isZero();
   }
 
+  @RepeatedTest(1)
+  void floodOfDisksWithAHighLatencyIsNotRefused() {
+    startFlood(32 << 20, 32, 7);
+    cluster.listNodes().forEach(node -> node.setDiskLatency(Duration.ofMillis(80)));
+
+    runMillis(6000);
+
+    assertThat(countPath(RarePath.RESULT_FULL)).isZero();
+  }
+
   private Flood startFlood(long capacityBytes, int logCount, int windowCount) {
     expectsProgress = false;
     startCluster(

@@ -335,6 +335,61 @@ class GivenUpDiskTest extends RebuildFixture {
   }
 
   @Test
+  void commitOfAReplacementSupersedesAGreaterLostCursor() {
+    loseDeliveredRecords(5, /* isCommitted= */ true, this::createClient).close();
+    String name = findLog(0);
+    appendInPartition(0, name, "replacement");
+    LogConsumer consumer = openConsumer(name);
+
+    waitForResult(consumer.commitPages(pollPages(consumer)));
+
+    openAndAppend(name, "next");
+    assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("next");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The replacement has the epoch of the lost record, and so its tag",
+      withExceptions = AssertionError.class)
+  void lostPageOfAnEarlierInstanceCommitsNoReplacement() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    LogConsumer earlier = openConsumer(name);
+    List<LogPage> lostPages = new ArrayList<>();
+    loseWrites(
+        0,
+        () -> {
+          openAndAppend(name, "lost");
+          lostPages.addAll(pollPages(earlier));
+        });
+    openAndAppend(name, "replacement");
+
+    waitForResult(openConsumer(name).commitPages(lostPages));
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).endsWith("replacement");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The log is created again with the epoch of the delivered record",
+      withExceptions = AssertionError.class)
+  void runningConsumerFailsIfTheCreationOfItsLogIsLost() {
+    startCluster(1, 1);
+    LogConsumer consumer = openConsumer("new-");
+    loseWrites(
+        0,
+        () -> {
+          openAndAppend("new-log", "lost");
+          assertThat(listPayloads(pollPages(consumer))).containsExactly("lost");
+        });
+
+    assertThat(openAndAppend("new-log", "replacement")).isZero();
+
+    assertThatThrownBy(() -> pollPages(consumer)).hasMessageContaining("lost a delivered record");
+    assertThat(listPayloads(pollPages(openConsumer("new-")))).containsExactly("replacement");
+  }
+
+  @Test
   void standbyFailsAfterALostEpoch() {
     startCluster(1, 1);
     String name = findLog(0);
