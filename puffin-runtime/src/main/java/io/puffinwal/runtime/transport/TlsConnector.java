@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -43,12 +44,16 @@ final class TlsConnector {
       InetSocketAddress address,
       NettyConnection connection,
       Runnable attachChannel) {
+    TlsMaterial material = contexts.getMaterial();
     Consumer<String> onFailure =
         cause -> {
           statistics.handshakeFailureCount++;
-          connection.closeWithCause(cause);
+          // Whether the server's alert arrives before the handshake completes is a race.
+          connection.closeWithCause(
+              cause.startsWith(ConnectionErrors.REFUSAL_PREFIX)
+                  ? findOwnExpiry(material).orElse(cause)
+                  : cause);
         };
-    TlsMaterial material = contexts.getMaterial();
     Consumer<TlsHandshake.Peer> onAuthenticated =
         peer -> {
           statistics.recordPeerCertificate(peer.validity(), Instant.now());
@@ -77,19 +82,24 @@ final class TlsConnector {
         });
   }
 
+  private static Optional<String> findOwnExpiry(TlsMaterial material) {
+    CertificateValidity validity = material.getChainValidity();
+    return Instant.now().isAfter(validity.notAfter())
+        ? Optional.of(
+            ConnectionErrors.REFUSAL_PREFIX + "this process's certificate has expired: " + validity)
+        : Optional.empty();
+  }
+
   private void verifyServer(
       TlsHandshake.Peer server,
       TlsMaterial material,
       NettyConnection connection,
       Consumer<String> onFailure) {
     TlsSettings settings = contexts.getSettings();
-    CertificateValidity ownValidity = material.getChainValidity();
-    if (Instant.now().isAfter(ownValidity.notAfter())) {
+    Optional<String> ownExpiry = findOwnExpiry(material);
+    if (ownExpiry.isPresent()) {
       // A server refuses a resumed session without an alert that would name the cause.
-      onFailure.accept(
-          ConnectionErrors.REFUSAL_PREFIX
-              + "this process's certificate has expired: "
-              + ownValidity);
+      onFailure.accept(ownExpiry.get());
     } else if (settings.isNodePrincipal(server.getPrincipal())) {
       connection.setExpiryMillis(findNextExpiryMillis(material.chain(), server.chain()));
       connection.establish(server.getPrincipal(), null);
