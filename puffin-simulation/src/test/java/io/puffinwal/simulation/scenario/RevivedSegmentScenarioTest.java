@@ -50,8 +50,7 @@ class RevivedSegmentScenarioTest extends Scenario {
    * Leaves an empty open segment in a partition whose voter in zone A differs from the metadata
    * log's.
    */
-  private void createLog(int nodesPerZone) {
-    startCluster(createSettings(nodesPerZone).withPartitionCount(2));
+  private void createLog() {
     metadataPartition = cluster.getState().getMetadataLogId(LogName.of("ledger")).partition();
     segmentPartition = 1 - metadataPartition;
     metadataVoter = getVoter(metadataPartition, ZONE_A);
@@ -68,7 +67,8 @@ class RevivedSegmentScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void staleEntryAppliesNoTruncationOfARevivedSegment() {
-    createLog(2);
+    startClusterWithoutPeerReports(createSettings(2).withPartitionCount(2));
+    createLog();
     reviveSegmentWithTruncation();
 
     // Each scan selects one zone for the entry and one for the open segment.
@@ -85,7 +85,8 @@ class RevivedSegmentScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void pausedReaderReportsNoTruncationOfARevivedSegment() {
-    createLog(2);
+    startClusterWithoutPeerReports(createSettings(2).withPartitionCount(2));
+    createLog();
     SimulatedClient reader =
         cluster.startClient(ZONE_A, builder -> builder.setOperationTimeout(Duration.ofHours(1)));
     HeldMessages queries =
@@ -107,7 +108,8 @@ class RevivedSegmentScenarioTest extends Scenario {
    */
   @RepeatedTest(SEED_COUNT)
   void unconfirmedStateConfirmsNoTruncationOfARevivedSegment() {
-    createLog(3);
+    startCluster(createSettings(3).withPartitionCount(2));
+    createLog();
     laggingVoter = getVoter(metadataPartition, ZONE_B);
     forkMetadataVoter();
     SimulatedNode substitute =

@@ -7,6 +7,8 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.ProgressChecker;
 import io.puffinwal.simulation.cluster.ClusterSettings;
+import io.puffinwal.simulation.cluster.Installations;
+import io.puffinwal.simulation.cluster.NodeOverrides;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
@@ -14,6 +16,7 @@ import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import io.puffinwal.simulation.workload.Operation;
@@ -112,7 +115,17 @@ abstract class Scenario {
   }
 
   void startCluster(ClusterSettings settings) {
-    cluster = new SimulatedCluster(scheduler, settings);
+    waitUntilStarted(new SimulatedCluster(scheduler, settings));
+  }
+
+  /** At feature level 5, a voter that fails its peers' requests stays a voter. */
+  void startClusterWithoutPeerReports(ClusterSettings settings) {
+    var installations = new Installations(new RandomSource(0), /* oldFraction= */ 1, Duration.ZERO);
+    waitUntilStarted(new SimulatedCluster(scheduler, settings, NodeOverrides.NONE, installations));
+  }
+
+  private void waitUntilStarted(SimulatedCluster newCluster) {
+    cluster = newCluster;
     network = cluster.getNetwork();
     log = cluster.getOracle().getLog("ledger");
     waitUntil(cluster::hasAllVoters);

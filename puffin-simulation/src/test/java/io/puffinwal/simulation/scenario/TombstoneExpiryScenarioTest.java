@@ -5,18 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.TrafficClass;
-import io.puffinwal.simulation.cluster.Installations;
-import io.puffinwal.simulation.cluster.NodeOverrides;
-import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.runtime.Host;
-import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.SimulatedConnection;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -139,7 +134,7 @@ class TombstoneExpiryScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void tombstoneStaysWhileAForwardedGenerationQueryIsUnanswered() {
-    startClusterWithoutPeerReports();
+    startClusterWithoutPeerReports(createSettings(1));
     AppendHistory append = commitRecords(openWriter(), 1).getFirst();
     disconnectVotersOfZonesAAndB();
     Runnable resumeQueries =
@@ -217,7 +212,7 @@ class TombstoneExpiryScenarioTest extends Scenario {
    */
   @RepeatedTest(SEED_COUNT)
   void fencedTruncationAtALaggingVoterRemovesNoRecord() {
-    startClusterWithoutPeerReports();
+    startClusterWithoutPeerReports(createSettings(1));
     List<AppendHistory> appends = commitRecords(openWriter(), 5);
     SimulatedWriter fencedWriter = openWriter();
     runMillis(3000);
@@ -262,16 +257,6 @@ class TombstoneExpiryScenarioTest extends Scenario {
     }
     assertThat(waitForValue(client.readRecords(log, 0, appends.size(), 1 << 20)))
         .hasSameSizeAs(appends);
-  }
-
-  /** At feature level 5, a voter that fails its peers' requests stays a voter. */
-  private void startClusterWithoutPeerReports() {
-    var installations = new Installations(new RandomSource(0), /* oldFraction= */ 1, Duration.ZERO);
-    cluster = new SimulatedCluster(scheduler, createSettings(1), NodeOverrides.NONE, installations);
-    network = cluster.getNetwork();
-    log = cluster.getOracle().getLog("ledger");
-    waitUntil(cluster::hasAllVoters);
-    runMillis(500);
   }
 
   /**
