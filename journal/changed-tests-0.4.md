@@ -140,6 +140,7 @@ The reviewer (a model) had written none of these changes. Unless a row names a r
 | The oracle's resets of cursors | Stricter: the exemption after a statement at level 5 is gone |
 | The other effects of the revert | `GivenUpDiskTest` and `CursorsTest` equalled their state before the design. The writers' tests moved unchanged. `FalseStatementSeedTest` now passes for any assertion error, so its 60 seeds guard no other invariant |
 | `tombstoneStaysWhileAForwardedGenerationQueryIsUnanswered`, `fencedTruncationAtALaggingVoterRemovesNoRecord` | The same faults and assertions, at level 5, because level 6 removes the faulty voter. No scripted test has these cases at level 6 before that removal. Three expected failures beside them now pass, on five seeds instead of one |
+| `RevivedSegmentScenarioTest`, its first two cases | They run at level 5 for the same reason, and still detect their bugs. Without the collector's confirmation, the first fails in five of five seeds. If nodes also accept expired tombstone generations, so does the second |
 | `UnsentRecordsTest` | No fix, but a limit outside the fault model, which the manual states. It asserts the refusal, the log's name in it, and the removal after a deletion |
 | The zone proxy | The same faults: a block holds bytes, handshakes and closures, the queue has 256 chunks, and a failed write is silent. Three tests are new. `ModuleRulesTest` exempts only its package |
 | `RunningNodeTest` without a certificate | An intended change. `/metrics` answers 403 with a fixed text. The two probes are the only other routes, and hide the cause. No test offers an untrusted certificate to this port, and none did before |
