@@ -1,8 +1,66 @@
 # A zone loss on nine nodes, with and without the replay
 
-Topic: measurements. Date: 2027-01-10. Result: Not run yet.
+Topic: measurements. Date: 2027-01-10. Result: Not decided. The replay now takes 5 s, standbys make all logs ready in 1.7 s, and every variant misses 15 ms on hosts whose probe misses it too.
 
 ## Question
 
 On separate machines, the p99 of release 0.3 stayed high for as long as the new owners replayed their logs. Does avoiding the replay, by the standbys of an owner group, remove that?
 One machine cannot answer this, because it has no network for a replay to saturate. The smallest cluster with the customer's load per process and a spare node in each zone has nine nodes and 24 writers.
+
+## Method
+
+Commit f8a27315, on nine machines of 8 vCPUs and 24 of 4, with TLS, 9,600 logs and 288,000 records/s. A warm-up of 30 s preceded 65 s of load, and zone a was paused with its writers from second 30 to 50.
+
+```sh
+bench/run-machine --nodes NODES --writers WRITERS --index I --start-time TIME --tls tls --node-capacity 20GiB --logs 9600 --rate 288000 \
+  --set finalCheck.logFraction=0.005 --warm-up 30 --duration 65 --fault pause:a@30+20 VARIANT
+# Replay:    --workload workloads/zone-loss.yaml --set takeovers.rate=5 --set 'massTakeovers=[{at: 30s, lostZoneIndex: 0, replay: background}]'
+# Standbys:  --workload workloads/owner-group.yaml --set 'group.failures=[{at: 30s, zoneIndex: 0, pause: 20s}]'
+# Snapshots: the same with --set group.standbys=false
+```
+
+In a trial with the real load, the nodes lost a mean of 0.52 cores to the hosts. The three worst machines were replaced, and the mean then rose to 0.6 and 0.7. The series was therefore stopped after one of three planned rounds.
+**Each figure is one run, and the hosts differed between the runs by more than the variants do.**
+
+## Results
+
+Latencies are in ms, for logs that kept their owner. No run had a failed append or a violation. The two group runs each counted about 206,000 records as cut off by the pause of their owners, and had 3 and 2 failed operations, which were not traced.
+
+| | Replay | Standbys | Snapshots alone |
+|---|---|---|---|
+| Cores withheld from a node: mean; most | 0.61; 4.9 | 0.68; 5.3 | 0.69; 4.1 |
+| Worst 10 s p99 before the loss; the probe's | 28; 18 | 301; 31 | 33; 18 |
+| During the loss | 64; 27 | 85; 22 | 36; 22 |
+| After the return | 48; 24 | 65; 12 | 37; 8 |
+| The loss's worst second | 483 | 565 | 106 |
+| Until the last log is ready | 5.2 s, without detection; writable after 0.47 s | 1.7 s, with detection | 4.1 s, with detection |
+| A planned move's pause after the return, p99 | | 129 | 78 |
+| The library's CPU time per record, us | 23 | 51 | 36 |
+
+## Where the time goes
+
+This is the run with the replay. Three values are for the median machine, the 90th percentile and the last. The limit of a latency is the probe's.
+
+| | Before the loss | Zone a paused | After its return |
+|---|---|---|---|
+| Typical append; its limit | 4.4; 2.2 | 6.0; 3.1 | 6.2; 3.0 |
+| Worst 10 s p99 by writer | 18, 81, 189 | 43, 121, 557 | 16, 117, 274 |
+| The probe's by writer | 13, 38, 107 | 21, 38, 64 | 12, 48, 50 |
+| At the p99: network | 5.6, 30, 33 | 16, 68, 76 | 5.4, 65, 146 |
+| Client's queue | 2.5, 6.9, 8.3 | 3.8, 10, 15 | 2.1, 4.4, 14 |
+| Node's queue | 0.4, 0.9, 1.2 | 1.3, 2.5, 2.8 | 0.8, 2.9, 2.9 |
+| Disk | 0.8, 1.5, 1.8 | 1.9, 3.7, 3.9 | 1.6, 4.1, 4.5 |
+| Wait for the log's 64 slots | 0, 0, 0 | 0, 0, 455 | 0, 0, 0 |
+| A node's busy cores, of 8 | 2.4, 2.8, 2.8 | 2.1, 2.5, 2.5 | 2.4, 2.7, 2.7 |
+| Its withheld cores | 0.2, 1.5, 1.5 | 0.4, 0.7, 0.7 | 0.9, 3.8, 3.8 |
+| A writer's busy cores, of 4 | 0.9, 1.0, 1.1 | 1.0, 1.2, 1.2 | 0.9, 1.0, 1.1 |
+
+The machines mostly wait, and the wait is in the network stage, which includes a node's machine that does not run. The last writers either lost a core or more themselves, or kept a voter that lost 1.5 to 3.8.
+
+## What this shows
+
+- **The replay is no longer the long tail here.** It took 5 s, against 19 to 28 s in [0.3's runs](full-load-0.3.md) on other hosts. The p99 was high for two seconds, and not for the replay's length.
+- **Standbys meet the 3 s target, and snapshots alone do not.** They cost the library 15 us more per record in these runs.
+- **Standbys did not lower the p99.** Their run had the worst one, even before the fault, while one node lost five cores. One run cannot say whether their second read contributes.
+- The product's p99 was 1.6 to 10 times the probe's. The target of the probe plus 5 ms is missed in every phase.
+- Not explained: in the standbys' run, one writer had 627 ms during the loss while its probe had 28. After the return, both group runs had a p99 of 4 to 6 times the probe's, with the disk or the node's queue as a large stage. Repair and the moves back coincide there.

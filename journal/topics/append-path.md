@@ -22,3 +22,5 @@
 | [single-machine-speed](../single-machine-speed.md) | 2027-01-06 | The first steps to 200,000 records/s: more client I/O threads, and less work in the node's loop | Partly superseded by [node-deletions](../node-deletions.md) and [client-thread-count](../client-thread-count.md) |
 | [congestion-control](../congestion-control.md) | 2027-01-08 | Sockets selected Reno, because BBR paced large frames on loopback | Superseded by [default-congestion-control](../default-congestion-control.md) |
 | [default-congestion-control](../default-congestion-control.md) | 2027-01-08 | Reno showed no gain between machines and failed on some systems, so sockets use the system's default | Holds |
+| [flush-spacing](../flush-spacing.md) | 2027-01-10 | A steady stream flushes every 1.05 to 2 ms instead of on each acknowledgement. That saves about a fifth of the writer's I/O thread for 0.1 to 0.7 ms at the median, and callers that wait for their appends lose nothing | Holds |
+| [handshake-thread](../handshake-thread.md) | 2027-01-10 | With a zone down, the second in which a node receives 3,000 handshakes has a p99 of 6 to 7 ms instead of 10 to 13 | Holds |

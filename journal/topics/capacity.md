@@ -26,3 +26,7 @@
 | [full-voter-keeps-tombstones](../full-voter-keeps-tombstones.md) | 2027-01-09 | Tombstones do not wait for replicas that exceed a voter's heap | Holds |
 | [placement-near-capacity](../placement-near-capacity.md) | 2027-01-10 | Writers neither create nor keep a load that would fill a node, and repair leaves the last sixteenth to appends | Holds |
 | [transient-delays](../transient-delays.md) | 2027-01-10 | A delay must last, or be large, before a writer moves. A clean restart moves nothing, and placement settles at 75% occupancy | Holds |
+| [admission-policy](../admission-policy.md) | 2027-01-10 | One class decides what a node stores. Repair stops before the node is full, and snapshots may use the reserve | Holds |
+| [even-overload](../even-overload.md) | 2027-01-10 | The collapse under CPU overload was starved compaction. It now has priority, and appends wait for it. A busy disk is no longer taken for a faulty one | Holds |
+| [fair-flows](../fair-flows.md) | 2027-01-10 | Beside a principal without a backlog, a heavy one keeps only a millisecond or one frame in the journal | Holds |
+| [quotas](../quotas.md) | 2027-01-10 | Each node limits a prefix's space, logs and rate by itself, and refuses like a full node | Holds |

@@ -44,3 +44,5 @@
 | [required-cluster-id](../required-cluster-id.md) | 2027-01-10 | Only the id tells a client's cluster from another one, so it is required off loopback, and the vote among endpoints is deleted | Holds |
 | [storage-full-without-append](../storage-full-without-append.md) | 2027-01-10 | "Storage full" is a property of one pending append, so its commit ends the state without a callback | Holds |
 | [unsent-appends](../unsent-appends.md) | 2027-01-10 | An accepted append is rejected only with a proof from the log, so no copy of a process rejects what another commits | Holds |
+| [forwarding](../forwarding.md) | 2027-01-10 | A writer has 9 connections at 300 nodes instead of about 300. A forwarded mass takeover is three times slower, so forwarding starts above 16 nodes per zone | Holds |
+| [gateway](../gateway.md) | 2027-01-10 | The caller assigns sequences and the gateway reports two sequences per writer, so a gateway can die at any time | Holds |

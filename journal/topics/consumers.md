@@ -35,3 +35,8 @@
 | [commit-beyond-end](../commit-beyond-end.md) | 2027-01-09 | A commit is accepted only up to a proven end | Holds |
 | [unknown-lag-shown-as-zero](../unknown-lag-shown-as-zero.md) | 2027-01-09 | A lag query fails for an expired consumer or an unreadable prefix | Holds |
 | [history-numbers](../history-numbers.md) | 2027-01-10 | After a false statement to `trust-disks`, readers fail or repeat records and skip none; one comparison replaces four mechanisms | Holds |
+| [consumer-at-lost-records](../consumer-at-lost-records.md) | 2027-01-10 | No safe proof of the loss was found, so the consumer still waits (KI-206) | Holds |
+| [consumer-catch-up](../consumer-catch-up.md) | 2027-01-10 | The read path already exceeded 300 MB/s, but a group's heartbeats could throttle it to 10 MB/s | Holds |
+| [consumer-changes](../consumer-changes.md) | 2027-01-10 | Changes are derived from committed state, and two batched quorum reads per round prove that a slot is complete | Holds |
+| [consumer-groups](../consumer-groups.md) | 2027-01-10 | An owner group assigns 64 hash slots to one consumer per process, and no cursor needs fencing | Holds |
+| [late-pings-and-subscriptions](../late-pings-and-subscriptions.md) | 2027-01-10 | A connection tolerates a longer silence after each loss of its subscriptions, which ends a feedback loop | Holds |

@@ -21,3 +21,8 @@
 | [cluster-tail-latency](../cluster-tail-latency.md) | 2027-01-06 | Runs on separate machines, with each writer's latency set beside its hosts' stolen CPU time and retransmissions | Figures superseded by [the manual](../../docs/reference/performance-cluster.md) |
 | [costs-0.3.1](../costs-0.3.1.md) | 2027-01-09 | What the fixes of 0.3.1 cost in speed, availability and formats | Holds |
 | [where-the-time-goes](../where-the-time-goes.md) | 2027-01-10 | At 1.2M records/s the machines mostly wait. The product turns a probe's p99 of 61 and 286 ms into 0.9 and 8.7 s, on hosts that withheld a core per node | Holds |
+| [cost-per-record](../cost-per-record.md) | 2027-01-10 | Warm processes use about 40 us per record, against BookKeeper's 126 to 151 and a floor of about 20. Half of BookKeeper's best p99 is below a bare prototype's, and is missed | Holds |
+| [late-opens-at-full-load](../late-opens-at-full-load.md) | 2027-01-10 | The late opens match the budget for clients' control requests on a saturated node, which release 0.3 has too. Writers do leave slow voters, but move to others that are as slow | Holds |
+| [nine-nodes](../nine-nodes.md) | 2027-01-10 | Not decided. The replay now takes 5 s, standbys make all logs ready in 1.7 s, and every variant misses 15 ms on hosts whose probe misses it too | Holds |
+| [zone-loss-remainder](../zone-loss-remainder.md) | 2027-01-10 | The target of 15 ms is not met: the median is 16.2. The rest is the takeover's first half second and the commits' wait for the new state. G1 stays | Holds |
+| [zone-proxy](../zone-proxy.md) | 2027-01-10 | On event loops the proxy adds 0.4 ms instead of 0.55, has half the p99.9, and uses 1.9 cores instead of 5 to 7 | Holds |

@@ -45,3 +45,5 @@
 | [damaged-snapshot-repeats-rollback](../damaged-snapshot-repeats-rollback.md) | 2027-01-09 | The repair renames skipped snapshots | Holds |
 | [confirmed-votes](../confirmed-votes.md) | 2027-01-10 | An unconfirmed state let a node truncate committed records in the simulator. One class now counts votes, by the confirmed state | Holds |
 | [slow-condition-after-recovery](../slow-condition-after-recovery.md) | 2027-01-10 | A node that has a normal latency under a normal load loses its `SLOW` condition after about 6 s, instead of 120 s | Holds |
+| [control-tasks](../control-tasks.md) | 2027-01-10 | Planning and the state's codec run on other threads, and the loops visit only changed partitions, mostly in slices. The nodes' stalls in a zone loss fell from 420-680 ms to 0-25 | Holds |
+| [voters-that-peers-report](../voters-that-peers-report.md) | 2027-01-10 | Peers report a voter that fails their repair requests, and the controller removes it for three tombstone generations. R15 is unchanged | Holds |

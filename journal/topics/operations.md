@@ -62,3 +62,5 @@
 | [connection-renewal](../connection-renewal.md) | 2027-01-10 | A connection is replaced while it still works, so a timely renewal costs no recovery and no segment | Holds |
 | [node-security](../node-security.md) | 2027-01-10 | Data files are owner-only, only registered nodes are nodes, and unsafe ZooKeeper set-ups are refused. A cut file can still lose TLS where plaintext is permitted | Holds |
 | [zookeeper-environments](../zookeeper-environments.md) | 2027-01-10 | Our processes give the JDK a resolver that falls back to the last known addresses, and health asks the leader about servers that the connect string does not list | Holds |
+| [loop-stalls](../loop-stalls.md) | 2027-01-10 | One monitor gives both the production metric and the trace, for two clock reads per message and about one system call per 0.5 ms of work | Holds |
+| [repeatable-set-up](../repeatable-set-up.md) | 2027-01-10 | `--bootstrap` is safe at every start, `cluster init` is idempotent, and probes need no certificate | Holds |

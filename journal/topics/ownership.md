@@ -15,3 +15,4 @@
 | [scope-leaks-permits](../scope-leaks-permits.md) | 2027-01-09 | Ending a scope releases the resources of its descendants | Holds |
 | [one-release-queue](../one-release-queue.md) | 2027-01-10 | One count bounds all calls of `releaseLog`, which removes the extra permit and its two bugs | Holds |
 | [owner-groups](../owner-groups.md) | 2027-01-10 | A library on ordinary logs assigns hash slots with fencing tokens, and measures silence in a member's own committed heartbeats | Holds |
+| [owner-group-measurements](../owner-group-measurements.md) | 2027-01-10 | A lost zone's logs serve after 1.3-1.6 s and a fresh JVM takes over in 0.3-0.5 s; the deploy's pause and the others' p99 are not shown to meet their targets | Holds |

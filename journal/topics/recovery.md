@@ -35,3 +35,4 @@
 | [reused-address-blocks-rebuild](../reused-address-blocks-rebuild.md) | 2027-01-09 | Another cluster's node counts as unreachable | Holds |
 | [token-offset](../token-offset.md) | 2027-01-10 | The entry counts skipped epochs and adds them to tokens, so a restored log is safe to open without a token, and logs that a restore lacks can expire the source's epochs too | Holds |
 | [verified-exports](../verified-exports.md) | 2027-01-10 | An import refuses every cut, changed or failed export before it changes anything, and restores consumers with their held records | Holds |
+| [backup](../backup.md) | 2027-01-10 | 64 hash chains that the store alone fences, and a watermark that subtracts the clock bound, restore every log to one causally closed time | Holds |
