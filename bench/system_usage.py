@@ -16,7 +16,7 @@ def list_java_processes(directory):
     processes = []
     for process in pathlib.Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):  # The process has exited.
-            arguments = (process / "cmdline").read_text().split("\0")
+            arguments = (process / "cmdline").read_text(errors="replace").split("\0")
             if arguments[0].endswith("java") and any(directory in a for a in arguments):
                 processes.append((process, "writer" if "run" in arguments else "node"))
     return processes
