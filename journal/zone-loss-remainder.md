@@ -1,6 +1,6 @@
 # What is left of a zone loss's spike after the control plane
 
-Topic: measurements. Date: 2027-01-10. Result: The target of 15 ms is not met: the median is 16.2. The rest is the takeover's first half second and the commits' wait for the new state. G1 stays.
+Topic: measurements. Date: 2027-01-10. Result: The target of 15 ms is not met: the median is 16.2 in one series and 17.9 in another. The rest is the takeover's first half second and the commits' wait for the new state. G1 stays.
 
 The [control plane's move](control-tasks.md) left a worst 10 s p99 of 20.7, 16.2 and 14.0 ms in `customer-zone-loss`, which is 1.9 to 2.4 times the p99 before the loss. The target is 15 ms and 1.5 times.
 The floor is the p99 with two voters and no takeover, which the loss's later seconds put at 8 to 10 ms. Nearly all of the excess is in the first second, whose p99 was 31 to 58 ms.
@@ -51,3 +51,29 @@ The latencies rank nothing. In the quiet run above, G1's pauses coincided with a
 - **The steady state's worst second** was not measured again.
 
 The nodes' target is met in `small-zone-loss`: their iterations above 5 ms of CPU time summed to 0, 19, 50 and 6 ms in the four runs above, from about 300.
+
+## All changes together
+
+3700f46b alternated with 2226f684 on an otherwise idle 32-core VM, through the same proxy. The latter adds the control tasks, the sliced responses, the spaced flushes, the admission policy and the handshake thread.
+The first run of 3700f46b waited 113 s for its host, and the others 2 to 8 s.
+
+| `customer-zone-loss` | Before | After |
+|---|---|---|
+| Worst 10 s p99 | 33.8, 23.8, 20.7 | **17.9, 15.1, 18.4** |
+| p99 before the loss | 24.1, 7.6, 7.3 | 7.7, 7.4, 9.0 |
+| The loss's first second; its second | 103, 57, 46; 22, 28, 23 | 31, 53, 54; 17, 14, 13 |
+| The return's first second | 32, 39, 43 | 14, 20, 17 |
+| All logs writable | 299, 187, 185 | 358, 332, 348 |
+| p50 before the loss | 6.1, 4.2, 4.1 | 4.7, 4.5, 4.6 |
+
+| `customer-steady` | Before | After |
+|---|---|---|
+| p50 | 4.2, 4.0, 4.0 | 4.2, 4.2, 4.3 |
+| p99 | 8.3, 7.4, 7.2 | 7.5, 6.8, 7.2 |
+| p99.9 | 21.5, 19.6, 15.7 | 10.8, 10.0, 11.8 |
+| Worst second | 21, 20, 16 | 10, 9, 12 |
+| The library's CPU time per record, us | 41.5, 40.6, 39.9 | 31.7, 32.2, 33.2 |
+| Three nodes' | 34.4, 33.4, 33.6 | 32.1, 32.6, 32.7 |
+
+The return and the loss's second second improved, and its first second did not. The takeover became 0.15 s slower, which confirms the suspected price of the sliced responses, and the p50 rose by 0.2 to 0.4 ms with the spaced flushes.
+Since the first second did not improve, the slicing should be compared by itself, and reverted if it gains nothing.
