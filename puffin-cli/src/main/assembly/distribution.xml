@@ -20,12 +20,17 @@
       <outputDirectory/>
       <includes>
         <include>bin/select-jdk.sh</include>
+        <include>clients/node/*</include>
+        <include>clients/python/*</include>
+        <include>clients/python/src/puffinwal/*</include>
         <include>conf/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/ledger/README.md</include>
+        <include>examples/ledger/flag_payments.py</include>
         <include>examples/ledger/src/main/**</include>
         <include>journal/**</include>
+        <include>puffin-gateway/src/main/proto/**</include>
         <include>workloads/**</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
