@@ -54,12 +54,13 @@ def pause_processes(pids):
 
 
 class Cluster:
-    def __init__(self, directory):
+    def __init__(self, directory, node_capacity="1GiB"):
         self.directory = directory
+        self._flags = ["--partitions", "16", "--node-capacity", node_capacity]
 
     def start_nodes(self):
         """Starts the nodes that are not running."""
-        run_puffin("local", "start", "--directory", self.directory, "--partitions", "16", "--node-capacity", "1GiB")
+        run_puffin("local", "start", "--directory", self.directory, *self._flags)
         self._description = json.loads((self.directory / "cluster.json").read_text())
         self.endpoints = self._description["endpoints"]
         self.wait_for_health()

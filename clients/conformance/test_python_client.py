@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from processes import HOME, TIMEOUT_SECONDS, pause_processes, wait_until
+from processes import HOME, TIMEOUT_SECONDS, Cluster, Gateway, find_free_address, pause_processes, wait_until
 
 import puffinwal
 import puffinwal.aio
@@ -128,3 +128,55 @@ def test_node_example(gateway, log_name):
     command = ["node", HOME / "clients/node/example.js", gateway.address, log_name]
     output = subprocess.check_output(command, text=True, timeout=TIMEOUT_SECONDS)
     assert output == "sequence=0 outcome=COMMITTED\n0 debit\n1 credit\n"
+
+
+def test_silent_peers_are_given_up_and_idle_ones_are_not(cluster, gateway, client, log_name):
+    def count_assigned_slots():
+        assigned_slots.update(event.slot for event in group.poll_events(1) if isinstance(event, puffinwal.SlotAssigned))
+        return len(assigned_slots)
+
+    idle_writer = client.open_writer(log_name + "-idle")
+    script = (
+        f"import puffinwal; client = puffinwal.Client({gateway.address!r});"
+        f" client.join_group({log_name!r}, {log_name + '/'!r}).poll_events(60); print(flush=True); input()"
+    )
+    assigned_slots = set()
+    with (
+        subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as caller,
+        Gateway(cluster, find_free_address()) as silent_gateway,
+        puffinwal.Client(silent_gateway.address) as stranded_client,
+        puffinwal.Client(gateway.address) as tail_client,
+    ):
+        idle_tail = tail_client.open_reader(idle_writer.log_name).tail_records(0)
+        stranded_writer = stranded_client.open_writer(log_name + "-stranded")
+        caller.stdout.readline()
+        with pause_processes([caller.pid, silent_gateway.process.pid]):
+            outcome = stranded_writer.submit_record(b"unknown")
+            with client.join_group(log_name, log_name + "/") as group:
+                wait_until(lambda: count_assigned_slots() == 64)
+            assert isinstance(outcome.exception(TIMEOUT_SECONDS), puffinwal.OutcomeUnknownError)
+        caller.kill()
+        assert idle_writer.append_record(b"first") == 0
+        assert next(idle_tail)[0].payload == b"first"
+
+
+def test_full_storage_refuses_appends_until_a_truncation(tmp_path, log_name):
+    def is_refused():
+        try:
+            writer.submit_record(bytes(1 << 20))
+        except puffinwal.QueueFullError:
+            return False
+        except puffinwal.StorageFullError:
+            return True
+
+    cluster = Cluster(tmp_path, node_capacity="256MiB")
+    try:
+        cluster.start_nodes()
+        with Gateway(cluster, find_free_address()) as gateway, puffinwal.Client(gateway.address) as client:
+            writer = client.open_writer(log_name)
+            wait_until(is_refused)
+            writer.truncate_log(writer.committed_end_sequence)
+            sequence = writer.append_record(b"last", TIMEOUT_SECONDS)
+            assert client.open_reader(log_name).get_range().end_sequence == sequence + 1
+    finally:
+        cluster.stop_nodes()
