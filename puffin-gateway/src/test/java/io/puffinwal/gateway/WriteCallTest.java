@@ -230,24 +230,18 @@ class WriteCallTest extends GatewayFixture {
   void callerThatReceivesNothingIsNotReadAndDelaysNobody() throws Exception {
     var commands = Collections.nCopies(WriteCall.MAX_COMMAND_COUNT, createOpen("").build());
     WriteRequest request = WriteRequest.newBuilder().addAllCommands(commands).build();
+    Collections.nCopies(10, request).forEach(stream.call::sendMessage);
+    stream.sendCommand(createOpen("stalled"));
+
+    // The other caller needs four times as much work of the gateway.
     var other = new TestWriteStream(channel);
-    long writerId = other.openWriter("other");
+    Collections.nCopies(40, request).forEach(other.call::sendMessage);
+    other.openWriter("other");
 
-    int requestCount = 0;
-    int stalledRoundCount = 0;
-    for (int sequence = 0; stalledRoundCount < 100 && requestCount < 1000; sequence++) {
-      stalledRoundCount++;
-      if (stream.call.isReady()) {
-        stream.call.sendMessage(request);
-        requestCount++;
-        stalledRoundCount = 0;
-      }
-      other.sendAppend(writerId, sequence, 1);
-      other.waitForCommit(writerId, sequence + 1);
-    }
-
-    // 8 MiB, the greatest HTTP/2 window of the gateway, hold 512 such requests.
-    assertThat(requestCount).isBetween(1, 600);
+    assertThat(client.listLogs("").join()).containsExactly("other");
+    stream.call.halfClose();
+    assertThat(stream.waitForStatus().isOk()).isTrue();
+    assertThat(client.listLogs("").join()).containsExactly("other", "stalled");
   }
 
   /** Sends as many small appends as the client accepts, and then some of 1 MiB. */
