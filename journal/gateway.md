@@ -37,3 +37,37 @@ and a cross-thread wake-up per future. A cancelled poll keeps its future for the
 - grpc-java printed a stack trace for each cancelled read with unsent data: 39 in one test. The gateway silences that logger below SEVERE.
 - The first test of a lost majority saw a commit right after it had sent SIGSTOP to two zones, at a load average of 200. The signal is asynchronous, so the suite now waits until every thread has stopped.
 - conda-forge has no type stubs for grpcio, so mypy sees `grpc` as untyped. No gRPC type appears in the package's public methods.
+- The first test of the write stream's flow control passed with the flow control removed: it took a slow gateway for one that had stopped reading. Its replacement checks that a later command has not run,
+  and fails without the flow control. Removing the reads' flow control, the unknown range or the rounding of a commit to its batch each failed a test at once.
+
+## Measurements
+
+The targets are 100,000 records/s of 1 KB through one gateway, at most 1 ms more p99 at 12,000/s, and 12,000 appends/s and 50,000 consumed records/s in one Python process.
+Only the last is shown to be met. These are single runs of `bin/test-gateway --benchmark` on a busy machine, with the cluster, the gateway and Python confined to the same 2 cores at low priority.
+The latencies therefore show saturation, not the gateway.
+
+| Run | Achieved | p50, p99 | CPU time per record |
+|---|---|---|---|
+| Java directly, 12,000/s, 400 logs | 12,018/s | 1.2, 7.2 ms | |
+| Python, 12,000/s, 400 logs | 11,873/s | 368, 2,382 ms | Python 58 µs, gateway 58 µs including its start-up compilation |
+| Python, 30,000/s offered, at a load average of 300 | 8,106/s | 26, 41 s | Python 71 µs, gateway 30 µs |
+| One Python consumer of a backlog | 101,355/s | | Python 4.2 µs |
+
+A run at 3,000/s failed in its Java phase, while that machine was overloaded.
+
+Without gRPC, the Python client needs 15.6 µs per append: 8.3 to submit, 3.0 to build the request and 4.3 for the outcome. That would allow 64,000/s. The other 42 µs have not been profiled.
+The likely cause is grpcio's thread hand-offs for each message, and the generator's sleeps, because a request at this rate carries few appends.
+
+## What remains
+
+1. Measure the targets on an idle machine, three times each: `bin/test-gateway --benchmark --consume`, and `--rate 100000 --processes 8`. Put the figures in the manual, which states none yet.
+   The added p99 includes Python's delays, and the Java phase has its own record sizes and skew; a Java gRPC generator would isolate the gateway.
+2. Profile those 42 µs and the gateway's CPU time. Candidates: `grpc.aio` or a short linger in Python; in the gateway, one copy of each payload, and the two thread hand-offs per round trip. The asyncio form is unmeasured.
+3. The manual's memory per stalled read and per consumer is computed from the buffer sizes, not measured. These buffers are limited per stream and by `--max-streams`, not by one budget, so many consumers can exhaust a small heap.
+4. The limit on queued appends is shared, so one caller's full log can stop another caller's writer that needs to queue. Stop the largest queue instead.
+5. Health stays SERVING if the Java client closes after an internal error. The gateway has no metrics endpoint, does not reload the `--listen-*` files, and does not drain appends at SIGTERM.
+6. Not exposed: log changes and slot progress, `restartSlot`, `listLogs`, `findSequence`, cursor queries, standbys and owner groups.
+   The checker requires cursor queries with consumer events, so the recorded history has none; the test checks the consumer's order and payloads itself.
+7. Python's waiting appends are not accepted in FIFO order as Java's are, so small appends can starve a large one.
+8. Not tested: Python 3.11, `pip install` with build isolation, a gateway on a TLS cluster, quota errors, and a batch below feature level 6. The package is in no index.
+9. Nobody but the author has checked the promises through the gateway.

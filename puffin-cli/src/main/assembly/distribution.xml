@@ -20,7 +20,7 @@
       <outputDirectory/>
       <includes>
         <include>bin/select-jdk.sh</include>
-        <include>clients/node/*</include>
+        <include>clients/node/*.*</include>
         <include>clients/python/*</include>
         <include>clients/python/src/puffinwal/*</include>
         <include>conf/**</include>
