@@ -71,3 +71,5 @@ The likely cause is grpcio's thread hand-offs for each message, and the generato
 7. Python's waiting appends are not accepted in FIFO order as Java's are, so small appends can starve a large one.
 8. Not tested: Python 3.11, `pip install` with build isolation, a gateway on a TLS cluster, quota errors, and a batch below feature level 6. The package is in no index.
 9. Nobody but the author has checked the promises through the gateway.
+10. Run the whole of `bin/test-gateway` and `bin/test-release` once more. The tests of silent peers and of full storage have run only by themselves, and they add about a minute.
+    The archive was checked by hand, before its pattern for `clients/node` was narrowed.
