@@ -1,131 +1,114 @@
-"""Measures a gateway and the Python client on a temporary cluster. Run it as `bin/test-gateway --benchmark`.
+"""Measures a gateway and the Python client on a temporary cluster. Run it as `bin/test-gateway --benchmark PHASE...`.
 
-The Java client first appends directly at --rate, and then Python processes do so through the gateway. Latency counts
-from an append's scheduled time, so the difference includes Python's own delays. With --consume, one process then
-reads the Python processes' records.
+A phase is FORM:RATE:PAYLOAD_BYTES, and appends to new logs with a skewed popularity. The forms are `client` (the Java
+client, without a gateway), `gateway` (the same Java program over gRPC), `python` and `asyncio`. With the suffix
+`:consume`, one Python process then consumes the records. CPU times are in microseconds per record.
 """
 
 import argparse
 import json
-import multiprocessing
 import os
-import random
-import statistics
+import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
 
-from processes import Cluster, Gateway, find_free_address, run_puffin
+from processes import HOME, Cluster, Gateway, find_free_address, run_puffin
 
 import puffinwal
 
-PAYLOAD_BYTES = 1000
-LOG_PREFIX = "benchmark/"
+DEFAULT_PHASES = ["client:12000:1000", "gateway:12000:1000", "python:12000:1000", "gateway:100000:1000:consume"]
 
 
-def get_cpu_seconds(pid):
-    user_ticks, system_ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+def get_cpu_seconds(gateway):
+    user_ticks, system_ticks = Path(f"/proc/{gateway.process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
     return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
 
-def append_records(address, process_index, arguments):
-    """Returns the latencies after the warm-up, their elapsed time, and the CPU time and count of all appends."""
-    rate = arguments.rate / arguments.processes
-    warm_up_count = round(rate * arguments.warm_up_seconds)
-    record_count = warm_up_count + round(rate * arguments.seconds)
-    payload = random.randbytes(PAYLOAD_BYTES)
-    latencies = []
-    with puffinwal.Client(address) as client:
-        log_count = arguments.logs // arguments.processes
-        writers = [client.open_writer(f"{LOG_PREFIX}{process_index}/{index}") for index in range(log_count)]
-        targets = random.choices(writers, [1 / (index + 1) for index in range(log_count)], k=record_count)
-        start_cpu_seconds, start_time = time.process_time(), time.monotonic()
-        for index, writer in enumerate(targets):
-            scheduled_time = start_time + index / rate
-            if (delay := scheduled_time - time.monotonic()) > 0:
-                time.sleep(delay)
-            while True:
-                try:
-                    outcome = writer.submit_record(payload)
-                    break
-                except puffinwal.BackpressureError:
-                    writer.wait_for_capacity([payload])
-            if index >= warm_up_count:
-                outcome.add_done_callback(lambda _, start=scheduled_time: latencies.append(time.monotonic() - start))
-        for writer in writers:
-            writer.wait_for_commit()
-        elapsed_seconds = time.monotonic() - start_time - arguments.warm_up_seconds
-        cpu_seconds = time.process_time() - start_cpu_seconds
-        assert sum(client.open_reader(writer.log_name).get_range().end_sequence for writer in writers) == record_count
-    return latencies, elapsed_seconds, cpu_seconds, record_count
+def create_load_command(form):
+    if form in ("python", "asyncio"):
+        return [sys.executable, Path(__file__).with_name("append_load.py"), form]
+    options = [f"@{HOME}/conf/jvm/{name}.options" for name in ("common", "gateway")]
+    java = Path(os.environ["JAVA_HOME"]) / "bin/java"
+    return [java, *options, "-cp", HOME / "build/lib/*", Path(__file__).with_name("AppendLoad.java"), form]
 
 
-def measure_java(cluster, arguments):
-    flags = [f"--logs={arguments.logs}", f"--rate={arguments.rate}", f"--duration={arguments.seconds}s"]
-    flags += [f"--warm-up={arguments.warm_up_seconds}s", f"--endpoints={cluster.endpoints}", "--zone=a"]
-    report = json.loads(run_puffin("bench", "run", *flags, "--output=json"))
-    latency = report["latencyMs"]
-    print(f"java: rate={report['ackedRecordsPerSecond']:.0f} p50Ms={latency['p50']:.2f} p99Ms={latency['p99']:.2f}")
+def measure_appends(gateway, command, record_count):
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as process:
+        process.stdout.readline()  # The warm-up has ended.
+        start_cpu_seconds = get_cpu_seconds(gateway)
+        report = json.loads(process.stdout.readline())
+    return report | {"gatewayMicros": round((get_cpu_seconds(gateway) - start_cpu_seconds) / record_count * 1e6, 1)}
 
 
-def measure_appends(gateway, arguments):
-    start_cpu_seconds = get_cpu_seconds(gateway.process.pid)
-    with multiprocessing.get_context("spawn").Pool(arguments.processes) as pool:
-        tasks = [(gateway.address, index, arguments) for index in range(arguments.processes)]
-        latency_lists, elapsed_times, cpu_times, record_counts = zip(*pool.starmap(append_records, tasks), strict=True)
-    gateway_cpu_seconds = get_cpu_seconds(gateway.process.pid) - start_cpu_seconds
-    latencies = sum(latency_lists, [])
-    percentiles = statistics.quantiles(latencies, n=100)
-    record_count = sum(record_counts)
-    print(
-        f"python: rate={len(latencies) / max(elapsed_times):.0f}"
-        f" p50Ms={percentiles[49] * 1e3:.2f} p99Ms={percentiles[98] * 1e3:.2f}"
-        f" pythonCpuMicrosPerRecord={sum(cpu_times) / record_count * 1e6:.1f}"
-        f" gatewayCpuMicrosPerRecord={gateway_cpu_seconds / record_count * 1e6:.1f}"
-    )
-    return record_count
-
-
-def measure_consumer(gateway, record_count):
+def measure_consumer(cluster, gateway, client, log_prefix, record_count):
     end_sequences = {}
     consumed_count = 0
-    with puffinwal.Client(gateway.address) as client, client.open_consumer("benchmark", LOG_PREFIX) as consumer:
-        start_cpu_seconds, start_time = time.process_time(), time.monotonic()
+    with client.open_consumer("benchmark", log_prefix) as consumer:
+        start_times = time.monotonic(), time.process_time(), get_cpu_seconds(gateway)
         while consumed_count < record_count:
             pages = consumer.poll_pages(1)
             for log_name, records in pages:
-                assert records[0].sequence == end_sequences.get(log_name, 0)
-                assert all(len(record.payload) == PAYLOAD_BYTES for record in records)
+                for sequence, record in enumerate(records, end_sequences.get(log_name, 0)):
+                    assert record.sequence == sequence == int.from_bytes(record.payload[:8])
                 end_sequences[log_name] = records[-1].sequence + 1
                 consumed_count += len(records)
             consumer.commit_pages(pages)
-        print(
-            f"consume: rate={record_count / (time.monotonic() - start_time):.0f}"
-            f" pythonCpuMicrosPerRecord={(time.process_time() - start_cpu_seconds) / record_count * 1e6:.1f}"
-        )
+        report = {
+            "rate": round(record_count / (time.monotonic() - start_times[0])),
+            "callerMicros": round((time.process_time() - start_times[1]) / record_count * 1e6, 1),
+            "gatewayMicros": round((get_cpu_seconds(gateway) - start_times[2]) / record_count * 1e6, 1),
+        }
+    run_puffin("consumer", "drop", "benchmark", "--yes", "--endpoints", cluster.endpoints)
+    return report
+
+
+def verify_and_delete_logs(client, log_names, expected_count):
+    """Checks the record count and each log's last payload."""
+    record_count = 0
+    for log_name in log_names:
+        writer = client.open_writer(log_name)
+        record_count += writer.settled_end_sequence
+        for record in writer.replay_records(max(0, writer.settled_end_sequence - 1)).iterate_records():
+            assert record.sequence == int.from_bytes(record.payload[:8])
+        writer.delete_log()
+    assert record_count == expected_count
+
+
+def print_report(name, report):
+    print(name, *(f"{key}={value}" for key, value in report.items()), flush=True)
+
+
+def run_phase(cluster, gateway, phase, log_prefix, arguments):
+    form, rate, payload_bytes, *suffix = phase.split(":")
+    command = [*create_load_command(form), cluster.endpoints if form == "client" else gateway.address, log_prefix]
+    command += [arguments.logs, rate, payload_bytes, arguments.warm_up_seconds, arguments.seconds]
+    print_report(f"{form}:{rate}:{payload_bytes}", measure_appends(gateway, command, int(rate) * arguments.seconds))
+    record_count = int(rate) * (arguments.warm_up_seconds + arguments.seconds)
+    with puffinwal.Client(gateway.address) as client:
+        if suffix:
+            report = measure_consumer(cluster, gateway, client, log_prefix, record_count)
+            print_report(f"consume:{payload_bytes}", report)
+        verify_and_delete_logs(client, [f"{log_prefix}{log}" for log in range(arguments.logs)], record_count)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--rate", type=int, default=12_000, help="records per second, of all processes")
-    parser.add_argument("--processes", type=int, default=1, help="Python processes that append")
-    parser.add_argument("--logs", type=int, default=400, help="of all processes, with a skewed popularity")
-    parser.add_argument("--seconds", type=int, default=20, help="the measured interval")
-    parser.add_argument("--warm-up-seconds", type=int, default=15, help="load before that interval")
-    parser.add_argument("--consume", action="store_true", help="then measure a consumer")
+    parser.add_argument("phases", nargs="*", default=DEFAULT_PHASES, metavar="PHASE", help="run in this order")
+    parser.add_argument("--logs", type=int, default=400, help="the log count of each phase")
+    parser.add_argument("--seconds", type=int, default=10, help="the measured interval of each phase")
+    parser.add_argument("--warm-up-seconds", type=int, default=10, help="load before that interval")
+    parser.add_argument("--node-capacity", default="8GiB", help="must hold the records of one phase")
     arguments = parser.parse_args()
 
-    # The Python processes truncate nothing, so that the consumer finds a backlog.
-    record_bytes = arguments.rate * (arguments.seconds + arguments.warm_up_seconds) * PAYLOAD_BYTES
     with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(Path(directory), node_capacity=f"{1 + 3 * record_bytes // 2**30}GiB")
+        cluster = Cluster(Path(directory), arguments.node_capacity)
         try:
             cluster.start_nodes()
-            measure_java(cluster, arguments)
             with Gateway(cluster, find_free_address()) as gateway:
-                record_count = measure_appends(gateway, arguments)
-                if arguments.consume:
-                    measure_consumer(gateway, record_count)
+                for index, phase in enumerate(arguments.phases):
+                    run_phase(cluster, gateway, phase, f"benchmark-{index}/", arguments)
         finally:
             cluster.stop_nodes()
 
