@@ -91,6 +91,11 @@ final class LogFollower<S extends LogState> {
     advance();
   }
 
+  /** Returns the size of the snapshot and of the records from which the replica was built. */
+  long countReadBytes() {
+    return replica == null ? 0 : replica.getSnapshotBytes() + replica.getAppliedBytes();
+  }
+
   /** Stops reading. Thread-safe. */
   void stop() {
     scope.close();

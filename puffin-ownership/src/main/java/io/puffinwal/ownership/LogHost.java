@@ -37,8 +37,7 @@ final class LogHost<S extends LogState> implements Worker.Factory {
   final Settings<S> settings;
   final Map<String, ServedLog<S>> servedLogByName = new ConcurrentHashMap<>();
 
-  /** After a zone loss most logs need a new standby, whose replays must not delay appends. */
-  final TaskLimiter standbyLimiter;
+  final StandbyPacer standbyPacer;
 
   /** Bounds the memory of the snapshots that are being saved. */
   final TaskLimiter snapshotLimiter;
@@ -60,7 +59,7 @@ final class LogHost<S extends LogState> implements Worker.Factory {
     this.loop = loop;
     this.settings = settings;
     scope = new TaskScope(loop, loop);
-    standbyLimiter = new TaskLimiter(loop, 4, Duration.ofSeconds(10));
+    standbyPacer = new StandbyPacer(loop);
     snapshotLimiter = new TaskLimiter(loop, 4, STORE_TIMEOUT);
     // Counting checks instead of time ignores a pause of the whole process.
     scope.schedulePeriodically(

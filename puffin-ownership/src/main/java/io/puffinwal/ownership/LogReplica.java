@@ -42,6 +42,10 @@ final class LogReplica<S extends LogState> {
     return snapshotBytes;
   }
 
+  long getAppliedBytes() {
+    return appliedBytes;
+  }
+
   /** Returns the size of the records from {@code startSequence} on, by their mean size. */
   long estimateBytesSince(long startSequence) {
     return (nextSequence - startSequence) * (appliedBytes / Math.max(1, appliedRecordCount));

@@ -1,5 +1,7 @@
 package io.puffinwal.ownership;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.ownership.internal.group.Worker;
@@ -50,8 +52,8 @@ final class LogWorker<S extends LogState> implements Worker {
   @Override
   public void startStandby() {
     standbyTask =
-        host.standbyLimiter.submitTask(
-            () -> scope.execute(() -> follower.catchUp(this::finishStandbyTask)));
+        host.standbyPacer.submitBuild(
+            () -> scope.execute(() -> follower.catchUp(this::handleStandbyBuilt)));
   }
 
   @Override
@@ -188,6 +190,10 @@ final class LogWorker<S extends LogState> implements Worker {
     serial.execute(follower::closeReplica);
     serial.execute(() -> host.removeWorker(this));
     report.run();
+  }
+
+  private void handleStandbyBuilt() {
+    host.standbyPacer.finishBuild(requireNonNull(standbyTask), follower.countReadBytes());
   }
 
   private void finishStandbyTask() {
