@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,13 @@ final class Balancer {
   private static final double OWNER_TOLERANCE = 1.05;
 
   private static final double STANDBY_TOLERANCE = 1.2;
+
+  /**
+   * The part of an even share of standbys that one round may take from other members and give to
+   * one. A replacement discards a standby that is ready, and its successor is built at a limited
+   * rate.
+   */
+  private static final double STANDBY_SHARE_PER_ROUND = 1 / 32.0;
 
   private static final Comparator<Member> BY_STANDBY_LOAD =
       Comparator.<Member>comparingInt(member -> member.standbyCount)
@@ -52,6 +60,10 @@ final class Balancer {
     int failingCount;
 
     int standbyCount;
+
+    /** The standbys that this pass has given to it only for the balance. */
+    int rebalancedStandbyCount;
+
     int movingCount;
 
     /** With a fixed order, a member would get nearly all its standbys from one zone. */
@@ -133,17 +145,25 @@ final class Balancer {
   private final FailureHistory failures;
   private final PlanTimer timer;
   private final LongPredicate isReleaseSlow;
+  private final BooleanSupplier tryStartStandbyRound;
   private final Random random;
   private final Map<Integer, Member> memberById = new LinkedHashMap<>();
   private final List<Unit> units = new ArrayList<>();
 
-  /** A unit that matches {@code isReleaseSlow} only waits, and so delays no further move. */
+  /** The number of items per eligible member. */
+  private final double evenShare;
+
+  /**
+   * A unit that matches {@code isReleaseSlow} only waits, and so delays no further move. Standbys
+   * are rebalanced only if {@code tryStartStandbyRound} returns true.
+   */
   Balancer(
       AssignmentTable table,
       UnitLayout layout,
       FailureHistory failures,
       PlanTimer timer,
       LongPredicate isReleaseSlow,
+      BooleanSupplier tryStartStandbyRound,
       RandomGenerator random,
       long nowNanos) {
     this.table = table;
@@ -151,6 +171,7 @@ final class Balancer {
     this.failures = failures;
     this.timer = timer;
     this.isReleaseSlow = isReleaseSlow;
+    this.tryStartStandbyRound = tryStartStandbyRound;
     this.random = new Random(random.nextLong());
     table
         .getMembers()
@@ -163,10 +184,11 @@ final class Balancer {
               memberById.put(id, new Member(id, info, catalogIndex, isEligible));
             });
     table.getAssignments().forEach((key, assignment) -> units.add(new Unit(key, assignment)));
+    long eligibleCount = memberById.values().stream().filter(member -> member.isEligible).count();
+    evenShare = (double) layout.getItemCount() / Math.max(1, eligibleCount);
   }
 
   void assignUnits() {
-
     units.forEach(this::removeUnlistedMembers);
     units.removeIf(this::tryMergeIntoSlot);
     units.forEach(this::countLoad);
@@ -250,11 +272,24 @@ final class Balancer {
 
   /** Prefers the standby, and then the eligible member with the least load. */
   private @Nullable Member selectOwner(Unit unit) {
-    Member best = memberById.get(unit.assignment.standbyId());
-    if (best != null && unit.isCandidate(best)) {
-      return best;
+    Member standby = memberById.get(unit.assignment.standbyId());
+    return standby != null && unit.isCandidate(standby) ? standby : selectLeastLoaded(unit);
+  }
+
+  /** Avoids a standby from which a rebalancing would move a unit on, as in a deploy. */
+  private @Nullable Member selectSuccessor(Unit unit) {
+    Member preferred = selectOwner(unit);
+    if (preferred == null || preferred.getTotalCount() < evenShare) {
+      return preferred;
     }
-    best = null;
+    Member least = requireNonNull(selectLeastLoaded(unit));
+    return least.isEligible && least.getTotalCount() * OWNER_TOLERANCE < preferred.getTotalCount()
+        ? least
+        : preferred;
+  }
+
+  private @Nullable Member selectLeastLoaded(Unit unit) {
+    Member best = null;
     for (Member member : memberById.values()) {
       boolean isBetter =
           best == null
@@ -275,7 +310,7 @@ final class Balancer {
       return;
     }
     if (owner.info.isLeaving()) {
-      Member successor = selectOwner(unit);
+      Member successor = selectSuccessor(unit);
       if (successor == null) {
         unit.setAssignment(unit.assignment.withReleasing());
         timer.requestPlan();
@@ -357,14 +392,15 @@ final class Balancer {
     return false;
   }
 
-  /** Prefers a unit that {@code receiver} already follows. */
-  private static @Nullable Unit selectUnit(Member donor, Member receiver) {
+  /** Prefers a unit that {@code receiver} already follows, or whose standby can stay. */
+  private @Nullable Unit selectUnit(Member donor, Member receiver) {
     Unit selected = null;
     for (Unit unit : donor.movableUnits) {
       // The donor keeps at least the load of the receiver, so no move causes another.
       if (2 * unit.getSize() <= donor.ownedCount - receiver.ownedCount
           && unit.isCandidate(receiver)) {
-        if (unit.assignment.standbyId() == receiver.id) {
+        Member standby = memberById.get(unit.assignment.standbyId());
+        if (standby != null && (standby.id == receiver.id || standby.isRemoteFrom(receiver))) {
           return unit;
         }
         selected = selected == null ? unit : selected;
@@ -421,7 +457,7 @@ final class Balancer {
     if (standby != null) {
       boolean isBetter =
           best.isRemoteFrom(owner) == standby.isRemoteFrom(owner)
-              ? standby.standbyCount > (best.standbyCount + unit.getSize()) * STANDBY_TOLERANCE
+              ? tryRebalanceStandby(unit, standby, best)
               : best.isRemoteFrom(owner);
       if (!isBetter) {
         return;
@@ -430,6 +466,15 @@ final class Balancer {
     }
     addStandbyLoad(best, unit.getSize(), membersByZone);
     unit.setAssignment(unit.assignment.withStandby(best.id));
+  }
+
+  private boolean tryRebalanceStandby(Unit unit, Member donor, Member receiver) {
+    boolean isAccepted =
+        donor.standbyCount > (receiver.standbyCount + unit.getSize()) * STANDBY_TOLERANCE
+            && tryStartStandbyRound.getAsBoolean()
+            && receiver.rebalancedStandbyCount < evenShare * STANDBY_SHARE_PER_ROUND;
+    receiver.rebalancedStandbyCount += isAccepted ? unit.getSize() : 0;
+    return isAccepted;
   }
 
   /** Keeps the member's zone sorted by load. */

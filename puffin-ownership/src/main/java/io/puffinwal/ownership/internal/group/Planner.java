@@ -25,6 +25,8 @@ final class Planner {
 
   private static final long SLOW_RELEASE_NANOS = Duration.ofMillis(200).toNanos();
 
+  private static final long STANDBY_ROUND_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** A group without owners waits at most this long for further members. */
   private static final long MAX_STARTUP_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -44,6 +46,7 @@ final class Planner {
   private final PlanTimer timer = new PlanTimer();
   private int lastMemberId;
   private @Nullable UnitLayout layout;
+  private @Nullable Long standbyRoundNanos;
   private boolean isStarting;
   private long firstAdmissionNanos;
   private long lastAdmissionNanos;
@@ -172,7 +175,7 @@ final class Planner {
     UnitLayout current = updateLayout();
     if (current != null && (hasOwner || hasStarted())) {
       isStarting = false;
-      new Balancer(table, current, failures, timer, this::isReleaseSlow, random, nowNanos)
+      new Balancer(table, current, failures, timer, this::isReleaseSlow, () -> tryStartStandbyRound(nowNanos), random, nowNanos)
           .assignUnits();
     }
     removeDrainedMembers();
@@ -232,6 +235,14 @@ final class Planner {
     return deadline != null
         && deadline.getKey().isReleasing()
         && timer.hasPassed(deadline.getValue() - RELEASE_TIMEOUT_NANOS + SLOW_RELEASE_NANOS);
+  }
+
+  /** Returns true if the plan of {@code nowNanos} may rebalance standbys, and plans the next. */
+  private boolean tryStartStandbyRound(long nowNanos) {
+    if (standbyRoundNanos == null || timer.hasPassed(standbyRoundNanos + STANDBY_ROUND_NANOS)) {
+      standbyRoundNanos = nowNanos;
+    }
+    return !timer.hasPassed(standbyRoundNanos + STANDBY_ROUND_NANOS) && standbyRoundNanos == nowNanos;
   }
 
   /** Returns null while the catalog of a member is unknown, as after a change of coordinator. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +73,62 @@ class PlannerTest {
   }
 
   @Test
+  void replacementReceivesTheItemsOfALeavingMemberDirectly() {
+    Catalog catalog = createCatalog(3600);
+    IntStream.range(0, 9).forEach(index -> admitMember(index, catalog));
+    finishMoves();
+    int[] initialOwners = listOwners(catalog);
+    int leavingId = planner.findMemberId("member0");
+    long initialTokenSum = sumTokens(catalog);
+
+    admitMember(9, catalog);
+    planner.updateMember(leavingId, table.findMember(leavingId).withLeaving(true));
+    finishMoves();
+
+    long leavingCount = IntStream.of(initialOwners).filter(id -> id == leavingId).count();
+    assertThat(sumTokens(catalog) - initialTokenSum)
+        .as("moves")
+        .isBetween(leavingCount, leavingCount * 105 / 100);
+  }
+
+  @Test
+  void leavingMemberWithoutAReplacementPrefersTheStandbys() {
+    Catalog catalog = createCatalog(3600);
+    IntStream.range(0, 3).forEach(index -> admitMember(index, catalog));
+    finishMoves();
+    int leavingId = planner.findMemberId("member0");
+    Map<Long, Assignment> before = new HashMap<>(table.getAssignments());
+    before.values().removeIf(assignment -> assignment.ownerId() != leavingId);
+
+    planner.updateMember(leavingId, table.findMember(leavingId).withLeaving(true));
+    finishMoves();
+
+    assertThat(before.keySet())
+        .filteredOn(key -> table.getUnitAssignment(key).ownerId() == before.get(key).standbyId())
+        .hasSizeGreaterThan(before.size() * 9 / 10);
+  }
+
+  @Test
+  void returningZoneReplacesTheReadyStandbysGradually() {
+    Catalog catalog = createCatalog(3600);
+    IntStream.of(1, 2, 4, 5, 7, 8).forEach(index -> admitMember(index, catalog));
+    finishMoves();
+
+    IntStream.of(0, 3, 6).forEach(index -> admitMember(index, catalog));
+    finishMoves();
+
+    // An even share of the three new members is 1,200.
+    assertThat(countStandbys(catalog, "zone0")).isBetween(1L, 50L);
+    for (int second = 0; second < 32; second++) {
+      nowNanos += Duration.ofSeconds(1).toNanos();
+      assertThat(second > 20 || planner.isPlanDue(nowNanos)).as("a plan is due").isTrue();
+      finishMoves();
+    }
+    assertThat(countStandbys(catalog, "zone0")).isBetween(1000L, 1200L);
+    assertThat(planner.isPlanDue(nowNanos + Duration.ofSeconds(1).toNanos())).isFalse();
+  }
+
+  @Test
   void singleItemsReturnToTheirSlotsWhenAllMembersListThem() {
     Catalog oldCatalog = createCatalog(20_000);
     Catalog newCatalog = createCatalog(22_000);
@@ -125,10 +182,22 @@ class PlannerTest {
     planner.handleReport(memberId, new Report(kind, key, assignment.token(), 0), nowNanos);
   }
 
-  private int[] listOwners(Catalog catalog) {
+  private Stream<Assignment> streamAssignments(Catalog catalog) {
     return IntStream.range(0, catalog.findEndIndex(ItemKeys.SLOT_COUNT - 1))
-        .map(index -> table.getItemAssignment(catalog.getKey(index)).ownerId())
-        .toArray();
+        .mapToObj(index -> table.getItemAssignment(catalog.getKey(index)));
+  }
+
+  private int[] listOwners(Catalog catalog) {
+    return streamAssignments(catalog).mapToInt(Assignment::ownerId).toArray();
+  }
+
+  /** Each move of an item raises its token by one. */
+  private long sumTokens(Catalog catalog) {
+    return streamAssignments(catalog).mapToLong(Assignment::token).sum();
+  }
+
+  private long countStandbys(Catalog catalog, String zone) {
+    return streamAssignments(catalog).filter(item -> getZone(item.standbyId()).equals(zone)).count();
   }
 
   private IntSummaryStatistics summarizeLoads(Catalog catalog) {
