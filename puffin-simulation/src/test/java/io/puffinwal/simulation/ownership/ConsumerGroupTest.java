@@ -68,6 +68,23 @@ class ConsumerGroupTest {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void graceAfterAnOutageDoesNotCoverAnInstanceThatHasReconnected() {
+    for (SimulatedInstance victim : simulation.startGroup(3)) {
+      simulation.startGroup(1);
+      base.cluster.listNodes().forEach(node -> node.getProcess().pause());
+      base.runMillis(12_000);
+      base.cluster.listNodes().forEach(node -> node.getProcess().resume());
+      base.runMillis(4000);
+
+      victim.kill();
+
+      assertThat(
+              base.measureUntil(() -> ConsumerSimulation.ownAllSlots(simulation.listInstances())))
+          .isLessThan(MAX_TAKEOVER_DURATION);
+    }
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void pausedInstanceCommitsItsOldPagesAndLearnsOfItsLoss() {
     List<SimulatedInstance> instances = simulation.startGroup(2);
     SimulatedInstance paused = instances.getFirst();

@@ -74,6 +74,35 @@ class GroupFailoverTest extends GroupScenario {
     victims.forEach(member -> member.process.resume());
   }
 
+  @RepeatedTest(1)
+  void newStandbysReadAtALimitedRate() {
+    simulation.configuration = builder -> builder.setSnapshotIntervalBytes(64 << 20);
+    simulation.startGroup(3, LOG_NAMES);
+    simulation.workload.stop();
+    for (SimulatedMember owner : simulation.listMembers()) {
+      for (String logName : owner.listServedLogs()) {
+        simulation.workload.payloadBytes = 100_000;
+        long endSequence = simulation.getRange(logName).endSequenceExclusive() + 20;
+        while (simulation.waitForValue(simulation.workload.sendRequest(owner, logName, true))
+            < endSequence) {}
+      }
+    }
+    simulation.workload.payloadBytes = 100;
+    SimulatedMember victim = getOrdinaryMember();
+    String logName = victim.listServedLogs().getFirst();
+
+    victim.kill();
+    simulation.waitUntil(() -> !simulation.getOwnerName(logName).equals(victim.name));
+    Duration buildDuration =
+        simulation.measureUntil(
+            () ->
+                simulation.listMembers().stream()
+                    .allMatch(member -> member.openStateCount == LOG_NAMES.size()));
+
+    // Each survivor needs about eight standbys of 2 MB, and starts four of them at once.
+    assertThat(buildDuration).isBetween(Duration.ofMillis(450), Duration.ofSeconds(2));
+  }
+
   @RepeatedTest(SEED_COUNT)
   void memberThatCannotReadTheTableLosesItsLogs() {
     simulation.startGroup(3, LOG_NAMES);
@@ -242,6 +271,28 @@ class GroupFailoverTest extends GroupScenario {
                 simulation.runMillis(2500);
               }
               simulation.waitUntilStable();
+            });
+
+    assertThat(takeoverCount).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void secondOutageDuringTheGracePeriodRestartsIt() {
+    simulation.startGroup(3, LOG_NAMES);
+
+    int takeoverCount =
+        countTakeovers(
+            () -> {
+              for (int reconnectionGapMillis : new int[] {0, 2500}) {
+                List<Runnable> reconnections =
+                    simulation.listMembers().stream().map(SimulatedMember::disconnect).toList();
+                simulation.runMillis(8000);
+                for (Runnable reconnect : reconnections) {
+                  reconnect.run();
+                  simulation.runMillis(reconnectionGapMillis);
+                }
+                simulation.runMillis(4000);
+              }
             });
 
     assertThat(takeoverCount).isZero();

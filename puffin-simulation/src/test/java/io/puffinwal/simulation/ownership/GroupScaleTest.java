@@ -98,7 +98,8 @@ class GroupScaleTest {
       Membership newMember = startMember();
       simulation.waitUntil(() -> newMember.getAdmission().isDone());
       long newMemberBytes = bytesByProcess.get(processes.getLast());
-      simulation.runMillis(3000);
+      // The standbys are rebalanced within this time.
+      simulation.runMillis(36_000);
       waitUntilNothingMoves();
       long joinBytes =
           getMedianBytes()

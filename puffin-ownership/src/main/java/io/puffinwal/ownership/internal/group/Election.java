@@ -54,11 +54,11 @@ final class Election {
     return coordinator != null;
   }
 
-  void handleTick(boolean isInGracePeriod) {
+  void handleTick(GracePhase gracePhase) {
     if (writer == null && !isOpening) {
-      detector.handleTick(isInGracePeriod, getCoordinatorTimeoutNanos());
+      detector.handleTick(gracePhase, getCoordinatorTimeoutNanos());
     }
-    monitor.handleTick(isInGracePeriod);
+    monitor.handleTick(gracePhase);
   }
 
   void handleUpdate(boolean hasMemberChange) {

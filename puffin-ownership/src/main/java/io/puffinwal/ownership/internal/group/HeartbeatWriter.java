@@ -21,7 +21,7 @@ final class HeartbeatWriter {
     Heartbeat createHeartbeat();
 
     /** Reports a committed periodic heartbeat; see {@link SilenceDetector#handleTick}. */
-    void handleTick(boolean isInGracePeriod);
+    void handleTick(GracePhase gracePhase);
 
     /** Reports that the first open has failed, or that the client is closed. */
     void handleFatalFailure(Throwable cause);
@@ -213,8 +213,10 @@ final class HeartbeatWriter {
       graceNanos = Math.max(0, graceNanos - context.getHeartbeatIntervalNanos());
       if (gapNanos > context.self().failureTimeoutNanos()) {
         graceNanos = Math.max(graceNanos, Math.min(gapNanos, MAX_GRACE_NANOS));
+        listener.handleTick(GracePhase.STARTED);
+      } else {
+        listener.handleTick(graceNanos > 0 ? GracePhase.CONTINUED : GracePhase.NONE);
       }
-      listener.handleTick(graceNanos > 0);
     }
 
     private void sendUnsentChanges() {

@@ -63,10 +63,10 @@ final class MemberMonitor {
     members.forEach(member -> watchMember(member.name(), member.failureTimeoutNanos()));
   }
 
-  void handleTick(boolean isInGracePeriod) {
+  void handleTick(GracePhase gracePhase) {
     watchByName
         .values()
-        .forEach(watch -> watch.detector.handleTick(isInGracePeriod, watch.timeoutNanos));
+        .forEach(watch -> watch.detector.handleTick(gracePhase, watch.timeoutNanos));
   }
 
   /** Returns the range of a member's log if it has not changed for {@code minSilenceNanos}. */

@@ -125,8 +125,8 @@ public final class Membership implements HeartbeatWriter.Listener {
   }
 
   @Override
-  public void handleTick(boolean isInGracePeriod) {
-    election.handleTick(isInGracePeriod);
+  public void handleTick(GracePhase gracePhase) {
+    election.handleTick(gracePhase);
     if (memberId == NO_MEMBER && !isJoinRequestBlocked && !election.isCoordinator()) {
       isJoinRequestBlocked = true;
       Runnable unblock =

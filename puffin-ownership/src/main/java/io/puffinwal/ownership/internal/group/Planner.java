@@ -175,7 +175,15 @@ final class Planner {
     UnitLayout current = updateLayout();
     if (current != null && (hasOwner || hasStarted())) {
       isStarting = false;
-      new Balancer(table, current, failures, timer, this::isReleaseSlow, () -> tryStartStandbyRound(nowNanos), random, nowNanos)
+      new Balancer(
+              table,
+              current,
+              failures,
+              timer,
+              this::isReleaseSlow,
+              () -> tryStartStandbyRound(nowNanos),
+              random,
+              nowNanos)
           .assignUnits();
     }
     removeDrainedMembers();
@@ -242,7 +250,8 @@ final class Planner {
     if (standbyRoundNanos == null || timer.hasPassed(standbyRoundNanos + STANDBY_ROUND_NANOS)) {
       standbyRoundNanos = nowNanos;
     }
-    return !timer.hasPassed(standbyRoundNanos + STANDBY_ROUND_NANOS) && standbyRoundNanos == nowNanos;
+    return !timer.hasPassed(standbyRoundNanos + STANDBY_ROUND_NANOS)
+        && standbyRoundNanos == nowNanos;
   }
 
   /** Returns null while the catalog of a member is unknown, as after a change of coordinator. */

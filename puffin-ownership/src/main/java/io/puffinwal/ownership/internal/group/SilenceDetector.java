@@ -12,10 +12,22 @@ import org.jspecify.annotations.Nullable;
  * confirmed it.
  */
 final class SilenceDetector {
+  /**
+   * A member has reconnected after an outage when its log has grown in this many intervals. One
+   * does not suffice, because a heartbeat from before the outage can arrive late.
+   */
+  private static final int RECONNECTED_TICK_COUNT = 5;
+
   private final GroupContext context;
   private final MessageFollower follower;
   private final Runnable onConfirmation;
   private long observedSequence;
+
+  /** The log's end at the last tick. */
+  private long tickSequence;
+
+  /** The ticks since the last outage before which the log had grown. */
+  private long activeTickCount;
 
   /** Negative for a while after the log was unavailable. */
   private long silenceNanos;
@@ -44,12 +56,16 @@ final class SilenceDetector {
   /**
    * Counts one heartbeat interval.
    *
-   * @param isInGracePeriod true if this member's heartbeats have recently stalled, so that the
-   *     other member may still be reconnecting
    * @param timeoutNanos the other member's failure timeout
    */
-  void handleTick(boolean isInGracePeriod, long timeoutNanos) {
-    if (isInGracePeriod) {
+  void handleTick(GracePhase gracePhase, long timeoutNanos) {
+    if (gracePhase == GracePhase.STARTED) {
+      activeTickCount = 0;
+    } else if (follower.getNextSequence() != tickSequence) {
+      activeTickCount++;
+    }
+    tickSequence = follower.getNextSequence();
+    if (gracePhase != GracePhase.NONE && activeTickCount < RECONNECTED_TICK_COUNT) {
       resetSilence(0);
     } else if (!observeRecords()) {
       silenceNanos += context.getHeartbeatIntervalNanos();

@@ -197,7 +197,9 @@ class PlannerTest {
   }
 
   private long countStandbys(Catalog catalog, String zone) {
-    return streamAssignments(catalog).filter(item -> getZone(item.standbyId()).equals(zone)).count();
+    return streamAssignments(catalog)
+        .filter(item -> getZone(item.standbyId()).equals(zone))
+        .count();
   }
 
   private IntSummaryStatistics summarizeLoads(Catalog catalog) {
