@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.apache.curator.framework.AuthInfo;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
@@ -115,10 +114,9 @@ final class ZnodeAccess {
     return !credentials.isEmpty();
   }
 
-  List<AuthInfo> listAuthInfos() {
-    return credentials.stream()
-        .map(credential -> new AuthInfo(SCHEME, credential.getBytes(StandardCharsets.UTF_8)))
-        .toList();
+  void addCredentials(ZooKeeper zooKeeper) {
+    credentials.forEach(
+        credential -> zooKeeper.addAuthInfo(SCHEME, credential.getBytes(StandardCharsets.UTF_8)));
   }
 
   List<ACL> getAcl() {

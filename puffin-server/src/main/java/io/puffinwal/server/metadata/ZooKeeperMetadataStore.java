@@ -13,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,20 +20,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
-import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.CuratorFrameworkFactory;
-import org.apache.curator.framework.recipes.cache.ChildData;
-import org.apache.curator.framework.recipes.cache.CuratorCache;
-import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
-import org.apache.curator.framework.state.ConnectionState;
-import org.apache.curator.retry.RetryForever;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
@@ -46,33 +37,23 @@ import org.slf4j.LoggerFactory;
  * Stores each key in a persistent znode under {@code /puffin}. Thread-safe; no method but {@link
  * #close} blocks.
  *
- * <p>Curator replaces expired sessions and restores watches. No value is ephemeral, so an expiry
- * loses nothing. Reads and writes use the ZooKeeper handle directly, because Curator's operations
- * retry after a connection loss, and the retry of an applied write would report a conflict.
+ * <p>No value is ephemeral, so the expiry of a session loses nothing. No request is retried after a
+ * connection loss, because the retry of an applied write would report a conflict.
  */
 public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperMetadataStore.class);
   static final String ROOT_PATH = "/puffin";
   static final byte[] EMPTY_VALUE = new byte[0];
 
-  /** The client abandons a silent server after two thirds of this. */
-  private static final int SESSION_TIMEOUT_MILLIS = 3000;
-
   static final int OPERATION_TIMEOUT_MILLIS = 3000;
-  private static final int WATCH_RETRY_MILLIS = 200;
   private static final Set<String> OWN_TOP_LEVEL_ZNODES = Set.of("puffin", "zookeeper");
 
-  private final CuratorFramework curator;
+  private final String connectString;
+  private final ZooKeeperSession session;
   private final Executor callbackExecutor;
   private final ZnodeAccess access;
   private final @Nullable Path secretFile;
   private final @Nullable TlsFiles tlsFiles;
-  private final List<CuratorCache> caches = new ArrayList<>();
-
-  /** Obtains the handle, which takes a lock that Curator holds while it replaces a session. */
-  private final ExecutorService requestExecutor =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("zookeeper-requests").daemon().factory());
 
   private final ScheduledExecutorService reloadExecutor =
       Executors.newSingleThreadScheduledExecutor(
@@ -94,24 +75,23 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     access = ZnodeAccess.load(secretFile);
     tlsFiles = settings.tls() == null ? null : settings.tls().loadFiles();
     SSLContext sslContext = tlsFiles == null ? null : new ReloadingSslContext(tlsFiles);
-    curator =
-        CuratorFrameworkFactory.builder()
-            .connectString(settings.connectString())
-            .authorization(access.listAuthInfos())
-            .ensembleTracker(false)
-            .zookeeperFactory(
-                (connectString, sessionTimeoutMillis, watcher, canBeReadOnly) ->
-                    new ZooKeeper(
-                        connectString,
-                        sessionTimeoutMillis,
-                        watcher,
-                        canBeReadOnly,
-                        new FastRetryHostProvider(connectString),
-                        new ZooKeeperClientConfig(sslContext)))
-            .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)
-            .connectionTimeoutMs(SESSION_TIMEOUT_MILLIS)
-            .retryPolicy(new RetryForever(WATCH_RETRY_MILLIS))
-            .build();
+    connectString = settings.connectString();
+    session =
+        new ZooKeeperSession(
+            (sessionTimeoutMillis, watcher) -> {
+              var zooKeeper =
+                  new ZooKeeper(
+                      settings.connectString(),
+                      sessionTimeoutMillis,
+                      watcher,
+                      /* canBeReadOnly= */ false,
+                      new FastRetryHostProvider(settings.connectString()),
+                      new ZooKeeperClientConfig(sslContext));
+              access.addCredentials(zooKeeper);
+              return zooKeeper;
+            },
+            // A restored backup brings its own ACLs back.
+            this::protectZnodes);
   }
 
   /**
@@ -124,11 +104,6 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     if (store.tlsFiles != null) {
       store.tlsFiles.scheduleReloads(store.reloadExecutor);
     }
-    store
-        .curator
-        .getConnectionStateListenable()
-        .addListener((_, state) -> store.handleConnectionState(state));
-    store.curator.start();
     return store;
   }
 
@@ -177,8 +152,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
           reloadExecutor.scheduleWithFixedDelay(
               () -> secretFileError = access.findFileError(file), 1, 1, TimeUnit.SECONDS);
     }
-    monitor =
-        new EnsembleMonitor(curator.getZookeeperClient().getCurrentConnectionString(), tlsFiles);
+    monitor = new EnsembleMonitor(connectString, tlsFiles);
   }
 
   /**
@@ -187,7 +161,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
    */
   @Override
   public boolean isConnected() {
-    return curator.getZookeeperClient().isConnected() && !isAccessDenied;
+    return session.isConnected() && !isAccessDenied;
   }
 
   @Override
@@ -303,43 +277,19 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
   }
 
   @Override
-  public synchronized void watch(String key, Consumer<VersionedValue> listener) {
-    Consumer<ChildData> deliverValue =
-        znode ->
-            executeCallback(
-                () ->
-                    listener.accept(
-                        new VersionedValue(znode.getData(), znode.getStat().getVersion())));
-    CuratorCache cache =
-        CuratorCache.build(curator, getPath(key), CuratorCache.Options.SINGLE_NODE_CACHE);
-    cache
-        .listenable()
-        .addListener(
-            CuratorCacheListener.builder()
-                .forCreatesAndChanges((previous, znode) -> deliverValue.accept(znode))
-                .build());
-    caches.add(cache);
-    cache.start();
+  public void watch(String key, Consumer<VersionedValue> listener) {
+    session.addWatch(getPath(key), value -> executeCallback(() -> listener.accept(value)));
   }
 
   /** Ends the session. Outstanding callbacks are discarded. */
   @Override
-  public synchronized void close() {
+  public void close() {
     isClosed = true;
-    requestExecutor.shutdownNow();
     reloadExecutor.shutdown();
     if (monitor != null) {
       monitor.close();
     }
-    caches.forEach(CuratorCache::close);
-    curator.close();
-  }
-
-  private void handleConnectionState(ConnectionState state) {
-    // A restored backup brings its own ACLs back.
-    if (state.isConnected()) {
-      submitRequest(new CompletableFuture<>(), false, _ -> {}, this::protectZnodes);
-    }
+    session.close();
   }
 
   /** A backup tool can replace the znodes while this session stays connected. */
@@ -373,7 +323,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback is the only consumer.
-  private synchronized <T> void submitRequest(
+  private <T> void submitRequest(
       CompletableFuture<T> result,
       T failureValue,
       Consumer<T> callback,
@@ -384,15 +334,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     result
         .completeOnTimeout(failureValue, OPERATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .thenAccept(value -> executeCallback(() -> callback.accept(value)));
-    requestExecutor.execute(
-        () -> {
-          try {
-            request.accept(curator.getZookeeperClient().getZooKeeper());
-          } catch (Exception e) {
-            LOGGER.warn("Cannot send a request to ZooKeeper: {}", e.toString());
-            result.complete(failureValue);
-          }
-        });
+    session.submitRequest(request);
   }
 
   private void executeCallback(Runnable callback) {
@@ -426,7 +368,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         }
         isAccessDenied = true;
       }
-      // Curator logs the changes of the connection state.
+      // The session logs its expiry.
       case BADVERSION, NODEEXISTS, NONODE, NOTEMPTY, CONNECTIONLOSS, SESSIONEXPIRED -> {}
       default -> LOGGER.warn("ZooKeeper request failed: path={} code={}", path, code);
     }
