@@ -25,3 +25,9 @@ It is not released, because it relaxes R18: the installed set was never proposed
   [a counterexample is suspected](lost-member-replaced-first.md).
 
 **Not built:** a loss flag in the commit set's entry. It changes the stored format and the sufficiency of sources (R21).
+
+## What the loss flag needs
+
+2027-01-10, from reading the code; nothing was built. `completeJoin` would set the flag on the replaced lost member's entry, from feature level 6 on, and `findUncoveredEntries` would count a flagged entry that is not continuous as lost.
+The flag must also reach `MembershipCodec`, the entry's hash and `equals`, `HistoryMerger`, which keeps a loss only for members, and `DiskTrust`, which must be able to revoke it.
+It must be cleared when the node joins or is named as a standby again, and `completeBarrier` rebuilds every entry. The simulator's `SourceRule` and the membership model need the same rule before their seeds are evidence.

@@ -8,7 +8,8 @@ import java.util.List;
  * it.
  *
  * @param kibPerSecond the writer's append rate to this node; 0 withdraws it, or only asks
- * @param partition the partition that the writer appends to
+ * @param partition the partition that the writer appends to, or one in which its appends have
+ *     stalled
  * @param unreachableNodeIds voters of the writer's open segments to which its connection has
  *     failed, for health checks. They expire unless repeated every second
  */

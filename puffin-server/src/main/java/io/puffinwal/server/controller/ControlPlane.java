@@ -21,18 +21,20 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** Starts the control plane of a node. */
+/** The control plane of a node. */
 public final class ControlPlane {
   private static final Duration RELAY_TIMEOUT = Duration.ofMillis(500);
 
-  private ControlPlane() {}
+  private final Controller controller;
+  private final NodeReporter reporter;
 
-  /**
-   * Starts the controller and registers the handlers of reports and administration.
-   *
-   * @return a supplier of whether this node is the active controller
-   */
-  public static BooleanSupplier start(
+  private ControlPlane(Controller controller, NodeReporter reporter) {
+    this.controller = controller;
+    this.reporter = reporter;
+  }
+
+  /** Starts the controller and registers the handlers of reports and administration. */
+  public static ControlPlane start(
       EventLoop loop,
       String nodeId,
       LogStore store,
@@ -91,6 +93,14 @@ public final class ControlPlane {
           controller.endRecoveryBackoff();
           session.respond(requestId, new ClusterStateResponse(stateStore.getState()));
         });
-    return controller::isActive;
+    return new ControlPlane(controller, reporter);
+  }
+
+  public boolean isActiveController() {
+    return controller.isActive();
+  }
+
+  public NodeReporter getReporter() {
+    return reporter;
   }
 }

@@ -43,6 +43,9 @@ public final class JoinService {
    */
   private static final int COPYING_CAPACITY = 256;
 
+  /** A partition may lack a quorum indefinitely, so barriers wait for its joins only this long. */
+  private static final Duration MAX_BARRIER_DEFERRAL = Duration.ofSeconds(3);
+
   private enum Priority {
     /** 128 at once, because each round of joins waits for two fsyncs in turn. */
     URGENT(SchedulingGroup.RECOVERY, 1),
@@ -93,6 +96,9 @@ public final class JoinService {
    */
   private final BitSet pendingPartitions = new BitSet();
 
+  /** The partitions with too few voters at their last scan, whichever node is to join them. */
+  private final BitSet partitionsWithoutQuorum = new BitSet();
+
   /** The partitions that could start at their last scan. */
   private final Map<Priority, BitSet> waitingPartitions = new EnumMap<>(Priority.class);
 
@@ -108,6 +114,7 @@ public final class JoinService {
   /** The controller whose last request failed. No batch waits for it until one succeeds again. */
   private String failedControllerId = "";
 
+  private long deferralEndNanos;
   private boolean hasUrgentResult;
   private boolean isRetryScheduled;
   private boolean isStartScheduled;
@@ -190,6 +197,12 @@ public final class JoinService {
   private void scanPartition(int index) {
     Partition partition = context.table().getPartition(index);
     abandonIfInvalid(partition);
+    Membership membership = partition.getMembership();
+    boolean lacksQuorum = membership.countVoters() < membership.getQuorumSize();
+    if (lacksQuorum && partitionsWithoutQuorum.isEmpty()) {
+      deferralEndNanos = context.loop().getNanoTime() + MAX_BARRIER_DEFERRAL.toNanos();
+    }
+    partitionsWithoutQuorum.set(index, lacksQuorum);
     PartitionJoin join = joins.get(partition);
     pendingPartitions.set(index, join != null || canJoin(partition) || partition.needsBarrier());
     Priority priority = pendingPartitions.get(index) ? findPriority(partition) : null;
@@ -265,6 +278,11 @@ public final class JoinService {
   private void startWaitingJoins() {
     isStartScheduled = false;
     Set<Integer> loadedIndexes = loadedPartitions.get();
+    // The scanner's slices queue behind the running joins, so it may reach these last.
+    loadedIndexes.stream()
+        .filter(index -> index < context.table().getPartitions().size())
+        .filter(index -> !joins.containsKey(context.table().getPartition(index)))
+        .forEach(this::scanPartition);
     for (Priority priority : Priority.values()) {
       while (tryStartNextJoin(priority, loadedIndexes)) {
         if (context.loop().shouldYield()) {
@@ -284,7 +302,7 @@ public final class JoinService {
    */
   private boolean tryStartNextJoin(Priority priority, Set<Integer> loadedIndexes) {
     BitSet partitions = Objects.requireNonNull(waitingPartitions.get(priority));
-    if (partitions.isEmpty()) {
+    if (partitions.isEmpty() || (priority == Priority.BARRIER && areBarriersDeferred())) {
       return false;
     }
     Partition partition =
@@ -304,6 +322,12 @@ public final class JoinService {
     }
     partitions.clear(partition.getIndex());
     return true;
+  }
+
+  /** A barrier on any node takes CPU time from the joiners, which are its sources. */
+  private boolean areBarriersDeferred() {
+    return !partitionsWithoutQuorum.isEmpty()
+        && context.loop().getNanoTime() - deferralEndNanos < 0;
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -20,6 +21,9 @@ import java.util.stream.Collectors;
  * a measured rate, the sum shows a writer's move at once, so writers do not all pick the same node.
  */
 public final class LoadService {
+  /** See {@link NodeLoad#queueDelayMicros} and {@link NodeLoad#peakQueueDelayMicros}. */
+  public record QueueDelay(long currentMicros, long peakMicros) {}
+
   private final LogStore store;
   private final FailedLinkTable failedLinks;
   private final CapacityEstimator capacityEstimator;
@@ -32,9 +36,13 @@ public final class LoadService {
     capacityEstimator = new CapacityEstimator(context.loop(), () -> totalKibPerSecond);
   }
 
-  public void start(Dispatcher dispatcher) {
+  public void start(Dispatcher dispatcher, Supplier<QueueDelay> queueDelay) {
     capacityEstimator.start();
-    dispatcher.register(MessageType.DECLARE_LOAD, DeclareLoad.class, this::handleDeclareLoad);
+    dispatcher.register(
+        MessageType.DECLARE_LOAD,
+        DeclareLoad.class,
+        (session, requestId, request) ->
+            handleDeclareLoad(session, requestId, request, queueDelay.get()));
   }
 
   /** Returns the partitions for which writers have declared a load. */
@@ -50,7 +58,8 @@ public final class LoadService {
     return failedLinks.listLinks();
   }
 
-  private void handleDeclareLoad(Session session, long requestId, DeclareLoad request) {
+  private void handleDeclareLoad(
+      Session session, long requestId, DeclareLoad request, QueueDelay queueDelay) {
     request.unreachableNodeIds().forEach(nodeId -> failedLinks.recordLink(session, nodeId));
     DeclareLoad previous = loadBySession.put(session, request);
     if (previous == null) {
@@ -66,7 +75,9 @@ public final class LoadService {
             otherKibPerSecond,
             livePercent,
             store.isFull(),
-            capacityEstimator.getMaxKibPerSecond()));
+            capacityEstimator.getMaxKibPerSecond(),
+            queueDelay.currentMicros(),
+            queueDelay.peakMicros()));
   }
 
   private void removeSession(Session session) {

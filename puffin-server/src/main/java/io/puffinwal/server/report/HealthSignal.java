@@ -1,18 +1,29 @@
 package io.puffinwal.server.report;
 
+import io.puffinwal.server.replica.LoadService.QueueDelay;
 import io.puffinwal.storage.StoreStatistics;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A node's latency: the time that work waits for its event loop, plus its fsync latency. Not
  * thread-safe.
  */
 final class HealthSignal {
+  /** A peak of the queue delay is kept for one to two times this many intervals. */
+  private static final int PEAK_INTERVAL_COUNT = 150;
+
+  private final int stallIntervalCount;
   private final LatencyWindow queueDelays;
   private final LatencyWindow syncLatencies;
   private long maxQueueDelayNanos;
+  private long intervalCount;
+  private long recurringDelayNanos;
+  private long currentPeakNanos;
+  private long previousPeakNanos;
 
   /** Slowness of fewer than {@code stallIntervalCount} intervals does not count as sustained. */
   HealthSignal(int stallIntervalCount) {
+    this.stallIntervalCount = stallIntervalCount;
     queueDelays = new LatencyWindow(stallIntervalCount);
     syncLatencies = new LatencyWindow(stallIntervalCount);
   }
@@ -32,6 +43,21 @@ final class HealthSignal {
     syncLatencies.addInterval(Math.max(meanNanos, end.pendingSyncNanos()));
     queueDelays.addInterval(Math.max(1, maxQueueDelayNanos));
     maxQueueDelayNanos = 0;
+    if (++intervalCount % PEAK_INTERVAL_COUNT == 0) {
+      previousPeakNanos = currentPeakNanos;
+      currentPeakNanos = 0;
+    }
+    recurringDelayNanos = queueDelays.computeRecurringNanos(stallIntervalCount);
+    // With the same count, equally delayed nodes would differ by chance, and writers would move.
+    long peakNanos = queueDelays.computeRecurringNanos(Math.max(1, stallIntervalCount / 2));
+    currentPeakNanos = Math.max(currentPeakNanos, peakNanos);
+  }
+
+  /** Returns the queue delay that a quarter of the recent intervals have reached, and its peak. */
+  QueueDelay getQueueDelay() {
+    return new QueueDelay(
+        TimeUnit.NANOSECONDS.toMicros(recurringDelayNanos),
+        TimeUnit.NANOSECONDS.toMicros(Math.max(currentPeakNanos, previousPeakNanos)));
   }
 
   /** Returns the median of the recent fsync latencies, or 0 if the disk is idle. */

@@ -53,6 +53,12 @@ final class LatencyWindow {
     return Math.max(sortNewest(shortWindowSize)[0], longMedianNanos);
   }
 
+  /** Returns the latency that {@code sampleCount} samples of the long window have reached, or 0. */
+  long computeRecurringNanos(int sampleCount) {
+    long[] latencies = sortNewest(LONG_WINDOW_FACTOR * shortWindowSize);
+    return latencies.length < sampleCount ? 0 : latencies[latencies.length - sampleCount];
+  }
+
   private long[] sortNewest(int sampleCount) {
     return newestFirst.stream()
         .limit(sampleCount)

@@ -8,6 +8,7 @@ import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.metadata.MetadataRefusal;
+import io.puffinwal.server.replica.LoadService.QueueDelay;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.RepairStatus;
 import io.puffinwal.storage.LogStore;
@@ -134,6 +135,13 @@ public final class NodeReporter {
         stateStore.getState().featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL
             ? repair.failingVoterIds()
             : List.of());
+  }
+
+  /** Returns the queue delay for writers, which is 0 below the feature level of its fields. */
+  public QueueDelay getQueueDelay() {
+    return stateStore.getState().featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL
+        ? signal.getQueueDelay()
+        : new QueueDelay(0, 0);
   }
 
   /** See {@link NodeReport#isDiskStalled}. */

@@ -2,6 +2,7 @@ package io.puffinwal.server.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.server.replica.LoadService.QueueDelay;
 import io.puffinwal.storage.StoreStatistics;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,22 @@ class HealthSignalTest {
       addIdleIntervals(1);
     }
     assertThat(signal.computeSustainedNanos()).isEqualTo(30);
+  }
+
+  @Test
+  void reportsAQueueDelayInAQuarterOfTheIntervalsAndKeepsItsPeak() {
+    for (int index = 0; index < 7; index++) {
+      assertThat(signal.getQueueDelay()).isEqualTo(new QueueDelay(0, index < 3 ? 0 : 30));
+      addIdleIntervals(3);
+      signal.recordQueueDelay(30_000);
+      addIdleIntervals(1);
+    }
+    assertThat(signal.getQueueDelay()).isEqualTo(new QueueDelay(30, 30));
+
+    addIdleIntervals(150);
+    assertThat(signal.getQueueDelay()).isEqualTo(new QueueDelay(0, 30));
+    addIdleIntervals(150);
+    assertThat(signal.getQueueDelay()).isEqualTo(new QueueDelay(0, 0));
   }
 
   private void finishInterval(StoreStatistics end) {

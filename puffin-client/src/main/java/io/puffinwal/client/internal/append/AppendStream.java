@@ -375,6 +375,9 @@ final class AppendStream {
   /** Slow voters need nothing, so the frames stay in flight, but not in other streams' memory. */
   private void handleStall(Frame oldestFrame) {
     cluster.suspectStaleState();
+    if (route.getTrafficClass() == TrafficClass.APPEND) {
+      context.placement().recordStall(route.getPartition());
+    }
     if (window.isMemoryExhausted()) {
       window.compactFrames();
     }

@@ -23,11 +23,11 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +55,7 @@ public final class AffinityPlacement implements Placement, Watcher {
   private static final int MAX_FALLBACK_CANDIDATE_COUNT = 64;
 
   /** A node is left if its delay is this multiple of that of another one in its zone. */
-  private static final int SLOWNESS_FACTOR = 2;
+  static final int SLOWNESS_FACTOR = 2;
 
   private final ClusterView cluster;
   private final DelayEstimator delays;
@@ -70,6 +70,9 @@ public final class AffinityPlacement implements Placement, Watcher {
   /** The delay of each zone's node at the last poll. */
   private final long[] polledDelayNanos = new long[Integer.SIZE];
 
+  /** The last answers of the nodes in {@link #declaredNodeIds}. */
+  private final Map<String, NodeLoad> loadByDeclaredNodeId = new HashMap<>();
+
   private final Set<String> declaredNodeIds = new LinkedHashSet<>();
   private List<String> reservedNodeIds = List.of();
   private int preferredPartition = -1;
@@ -77,6 +80,14 @@ public final class AffinityPlacement implements Placement, Watcher {
   /** Shared by all opens while the preferred partition is unusable, to bound the connections. */
   private int fallbackPartition = -1;
 
+  /**
+   * A partition in which appends are stalled, or -1. Logs cannot leave it before they have
+   * committed those, so declarations name it even after a move, and its substitutes join it first.
+   */
+  private int stalledPartition = -1;
+
+  private long lastStallTick;
+  private int declaredPartition = -1;
   private long previousPayloadBytes;
   private long measuredKibPerSecond;
   private LongSummaryStatistics incarnations = new LongSummaryStatistics();
@@ -139,15 +150,27 @@ public final class AffinityPlacement implements Placement, Watcher {
   }
 
   @Override
+  public void recordStall(int partition) {
+    if (stalledPartition < 0 || stalledPartition == partition) {
+      stalledPartition = partition;
+      lastStallTick = cluster.getTick();
+    }
+  }
+
+  @Override
   public void handleTick() {
     if (preferredPartition < 0) {
       return;
     }
     long tick = cluster.getTick();
+    if (tick - lastStallTick > 1) {
+      stalledPartition = -1;
+    }
     if (tick % TICKS_PER_SECOND == 0) {
       measureLoad();
       declareLoad();
-    } else if (!declaredNodeIds.containsAll(listTargets(preferredPartition))) {
+    } else if (declaredPartition != selectDeclaredPartition()
+        || !declaredNodeIds.containsAll(listLoadedNodes())) {
       declareLoad();
     }
     rules.recordRestart(isVoterRestarting(), tick);
@@ -271,18 +294,30 @@ public final class AffinityPlacement implements Placement, Watcher {
   /** Returns the delay of the zone's node if it justifies a move, and otherwise 0. */
   private long findCostlyDelayNanos(int zoneIndex) {
     String nodeId = getPreferredNodeId(zoneIndex);
-    long delayNanos = delays.getDelayNanos(nodeId);
+    long delayNanos = Math.max(delays.getDelayNanos(nodeId), getQueueDelayNanos(nodeId));
     if (delayNanos == 0) {
       return 0;
     }
     Route route = cluster.getAppendRoute(preferredPartition);
+    int otherStarvedZones =
+        findZones(preferredPartition, id -> !id.equals(nodeId) && getQueueDelayNanos(id) > 0);
     boolean hasSpareVoter =
-        route.getZoneCount() - Integer.bitCount(findFailedZones(preferredPartition))
+        route.getZoneCount()
+                - Integer.bitCount(findFailedZones(preferredPartition) | otherStarvedZones)
             > route.getQuorumSize();
     long delayedTickCount = delays.getDelayedTickCount(nodeId);
-    return rules.justifiesMove(delayNanos, delayedTickCount, hasSpareVoter, cluster.getTick())
+    return rules.justifiesMove(
+            delayNanos,
+            delayedTickCount,
+            getQueueDelayNanos(nodeId) > 0,
+            hasSpareVoter,
+            cluster.getTick())
         ? delayNanos
         : 0;
+  }
+
+  private long getQueueDelayNanos(String nodeId) {
+    return QueueDelays.getCurrentNanos(loadByDeclaredNodeId.get(nodeId));
   }
 
   private String getPreferredNodeId(int zoneIndex) {
@@ -307,8 +342,14 @@ public final class AffinityPlacement implements Placement, Watcher {
     Predicate<String> isInZone = nodeId -> cluster.getState().getZoneIndex(nodeId) == zoneIndex;
     Predicate<String> isFaster =
         nodeId ->
-            Math.max(delays.getPeakDelayNanos(nodeId, currentId), poll.getRoundTripNanos(nodeId))
-                < maxNanos;
+            delays.getPeakDelayNanos(nodeId, currentId) < maxNanos
+                && QueueDelays.getPeakNanos(poll.getLoads().get(nodeId)) < maxNanos
+                && poll.getRoundTripNanos(nodeId) < maxNanos;
+    // Writers have left a starved node, so by its load it would be the best destination.
+    QueueDelays.findStarvedNodes(nodeIds.stream().filter(isInZone).toList(), poll.getLoads())
+        .stream()
+        .filter(nodeId -> !nodeId.equals(currentId))
+        .forEach(nodeIds::remove);
     boolean hasFasterNode = nodeIds.stream().anyMatch(isInZone.and(isFaster));
     Predicate<String> wasLeft =
         nodeId ->
@@ -320,6 +361,8 @@ public final class AffinityPlacement implements Placement, Watcher {
   private void handlePoll(LoadPoll poll) {
     Map<String, NodeLoad> polledLoads = new HashMap<>(poll.getLoads());
     polledLoads.keySet().retainAll(cluster.getState().nodes().keySet());
+    loadByDeclaredNodeId.putAll(polledLoads);
+    loadByDeclaredNodeId.keySet().retainAll(declaredNodeIds);
     Map<String, NodeLoad> usableLoads = new HashMap<>(polledLoads);
     usableLoads.values().removeIf(NodeLoad::isFull);
     usableLoads.keySet().removeIf(nodeId -> !isWorking(nodeId) || isSlow(nodeId));
@@ -468,26 +511,34 @@ public final class AffinityPlacement implements Placement, Watcher {
         : 0;
   }
 
-  /** Declares the load to the preferred members and the reserved nodes; withdraws it elsewhere. */
+  /** Declares the load to the nodes in use and the reserved ones; withdraws it elsewhere. */
   private void declareLoad() {
     Set<String> nodeIds = new LinkedHashSet<>(declaredNodeIds);
     declaredNodeIds.clear();
     cluster.getHomeNodes().setAppendNodes(listTargets(preferredPartition));
-    declaredNodeIds.addAll(listTargets(preferredPartition));
+    declaredPartition = selectDeclaredPartition();
+    declaredNodeIds.addAll(listLoadedNodes());
     declaredNodeIds.addAll(reservedNodeIds);
     nodeIds.addAll(declaredNodeIds);
+    loadByDeclaredNodeId.keySet().retainAll(declaredNodeIds);
     for (String nodeId : nodeIds) {
-      Consumer<Message> onResponse =
-          declaredNodeIds.contains(nodeId) ? this::handleDeclarationResponse : response -> {};
       cluster
           .getChannel(nodeId, TrafficClass.CONTROL)
-          .request(createDeclaration(nodeId), DECLARATION_TIMEOUT, onResponse);
+          .request(
+              createDeclaration(nodeId),
+              DECLARATION_TIMEOUT,
+              response -> handleDeclarationResponse(nodeId, response));
     }
   }
 
-  /** Brings the next poll forward if a node in use is filling up. */
-  private void handleDeclarationResponse(Message response) {
-    if (response instanceof NodeLoad load && load.livePercent() >= nextPollPercent) {
+  /** Stores the answer of a node in use, and brings the next poll forward if it is filling up. */
+  private void handleDeclarationResponse(String nodeId, Message response) {
+    if (!declaredNodeIds.contains(nodeId) || !(response instanceof NodeLoad load)) {
+      loadByDeclaredNodeId.remove(nodeId);
+      return;
+    }
+    loadByDeclaredNodeId.put(nodeId, load);
+    if (load.livePercent() >= nextPollPercent) {
       nextPollPercent = load.livePercent() + POLL_STEP_PERCENT;
       nextPollTick = cluster.getTick();
     }
@@ -495,7 +546,24 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private DeclareLoad createDeclaration(String nodeId) {
     return new DeclareLoad(
-        declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0, preferredPartition);
+        declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0, declaredPartition);
+  }
+
+  private int selectDeclaredPartition() {
+    return stalledPartition < 0 ? preferredPartition : stalledPartition;
+  }
+
+  /**
+   * Returns the preferred partition's targets, and the working nodes that are to join the stalled
+   * one.
+   */
+  private List<String> listLoadedNodes() {
+    Stream<String> joiningNodeIds =
+        cluster.getState().getMembership(selectDeclaredPartition()).members().stream()
+            .filter(member -> !member.isVoter())
+            .map(Member::targetNodeId)
+            .filter(this::isWorking);
+    return Stream.concat(listTargets(preferredPartition).stream(), joiningNodeIds).toList();
   }
 
   /** A node that has yet to join learns from the declaration which partition to join first. */

@@ -21,9 +21,12 @@ final class MoveRules {
   static final long SEVERE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
 
   /** Without a spare voter, such a delay of every commit endangers the latency target. */
-  private static final long URGENT_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+  static final long URGENT_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final int MAX_URGENT_MOVE_COUNT = 2;
+
+  /** The limit if the node reports the delay itself, which shows that it recurs. */
+  private static final int MAX_CONFIRMED_MOVE_COUNT = 4;
 
   /** Any other delay must last this long, and twice as long for each recent move. */
   private static final long MIN_DELAYED_TICKS = 5L * AffinityPlacement.TICKS_PER_SECOND;
@@ -47,12 +50,20 @@ final class MoveRules {
    * or by another node's restart, and the destination is as likely to be next.
    *
    * @param delayedTickCount how long the delay has lasted
+   * @param isConfirmed true if the node reports a queue delay
    */
-  boolean justifiesMove(long delayNanos, long delayedTickCount, boolean hasSpareVoter, long tick) {
+  boolean justifiesMove(
+      long delayNanos,
+      long delayedTickCount,
+      boolean isConfirmed,
+      boolean hasSpareVoter,
+      long tick) {
     long recentMoveCount =
         (Math.max(0, moveDecayEndTick - tick) + MOVE_DECAY_TICKS - 1) / MOVE_DECAY_TICKS;
     boolean permitsUrgentMove =
-        !hasSpareVoter && tick >= restartEndTick && recentMoveCount < MAX_URGENT_MOVE_COUNT;
+        !hasSpareVoter
+            && tick >= restartEndTick
+            && recentMoveCount < (isConfirmed ? MAX_CONFIRMED_MOVE_COUNT : MAX_URGENT_MOVE_COUNT);
     return delayNanos >= (permitsUrgentMove ? URGENT_DELAY_NANOS : SEVERE_DELAY_NANOS)
         || delayedTickCount >= (MIN_DELAYED_TICKS << recentMoveCount);
   }

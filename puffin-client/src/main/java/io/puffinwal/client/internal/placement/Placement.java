@@ -12,6 +12,9 @@ public interface Placement {
   /** Returns the partition that a log in {@code partition} should be in, which may be the same. */
   int chooseDestination(int partition);
 
+  /** Records that appends in {@code partition} have stalled. Call it in each tick of the stall. */
+  default void recordStall(int partition) {}
+
   /**
    * Returns true if moving even the logs without appends is worth the connections that it saves.
    */

@@ -44,6 +44,8 @@ final class PartitionRankingTest {
               nodeId.equals(state.getMembership(0).members().get(0).nodeId()) ? 1_000_000 : 0,
               0,
               false,
+              0,
+              0,
               0));
     }
     PartitionRanking ranking = new PartitionRanking(state, loads, 1024);
@@ -68,7 +70,8 @@ final class PartitionRankingTest {
         Map<String, NodeLoad> loads = new HashMap<>();
         countByNodeId.forEach(
             (nodeId, count) ->
-                loads.put(nodeId, new NodeLoad((long) count * WRITER_KIB_PER_SECOND, 0, false, 0)));
+                loads.put(
+                    nodeId, new NodeLoad((long) count * WRITER_KIB_PER_SECOND, 0, false, 0, 0, 0)));
         PartitionRanking ranking = new PartitionRanking(state, loads, WRITER_KIB_PER_SECOND);
         PartitionRanking.Score current = ranking.computeScore(partitionByWriter[writer]);
         PartitionRanking.Score best =
