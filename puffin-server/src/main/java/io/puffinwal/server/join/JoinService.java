@@ -43,11 +43,8 @@ public final class JoinService {
    */
   private static final int COPYING_CAPACITY = 256;
 
-  /** The limit of running attempts while appends wait for one of them. */
-  private static final int MAX_JOIN_COUNT_BESIDE_LOADED = 8;
-
-  /** A partition may lack a quorum indefinitely, so other attempts wait for it only this long. */
-  private static final Duration MAX_DEFERRAL = Duration.ofSeconds(3);
+  /** A partition may lack a quorum indefinitely, so barriers wait for its joins only this long. */
+  private static final Duration MAX_BARRIER_DEFERRAL = Duration.ofSeconds(3);
 
   private enum Priority {
     /** 128 at once, because each round of joins waits for two fsyncs in turn. */
@@ -203,7 +200,7 @@ public final class JoinService {
     Membership membership = partition.getMembership();
     boolean lacksQuorum = membership.countVoters() < membership.getQuorumSize();
     if (lacksQuorum && partitionsWithoutQuorum.isEmpty()) {
-      deferralEndNanos = context.loop().getNanoTime() + MAX_DEFERRAL.toNanos();
+      deferralEndNanos = context.loop().getNanoTime() + MAX_BARRIER_DEFERRAL.toNanos();
     }
     partitionsWithoutQuorum.set(index, lacksQuorum);
     PartitionJoin join = joins.get(partition);
@@ -305,14 +302,11 @@ public final class JoinService {
    */
   private boolean tryStartNextJoin(Priority priority, Set<Integer> loadedIndexes) {
     BitSet partitions = Objects.requireNonNull(waitingPartitions.get(priority));
-    if (partitions.isEmpty()) {
+    if (partitions.isEmpty() || (priority == Priority.BARRIER && areBarriersDeferred())) {
       return false;
     }
     Partition partition =
         context.table().getPartition(selectNextPartition(priority, partitions, loadedIndexes));
-    if (mustWait(priority, partition, loadedIndexes)) {
-      return false;
-    }
     // The membership may have changed since the scan.
     if (findPriority(partition) == priority
         && availability.hasResponsiveSources(partition.getMembership())) {
@@ -330,17 +324,10 @@ public final class JoinService {
     return true;
   }
 
-  /** Returns true if the attempt would take CPU time from joins for which appends wait. */
-  private boolean mustWait(Priority priority, Partition partition, Set<Integer> loadedIndexes) {
-    if (partitionsWithoutQuorum.isEmpty() || context.loop().getNanoTime() - deferralEndNanos >= 0) {
-      return false;
-    }
-    return priority == Priority.BARRIER
-        || (!loadedIndexes.contains(partition.getIndex())
-            && copyingJoins.size() >= MAX_JOIN_COUNT_BESIDE_LOADED
-            && copyingJoins.keySet().stream()
-                .map(join -> join.getPartition().getIndex())
-                .anyMatch(index -> loadedIndexes.contains(index) && partitionsWithoutQuorum.get(index)));
+  /** A barrier on any node takes CPU time from the joiners, which are its sources. */
+  private boolean areBarriersDeferred() {
+    return !partitionsWithoutQuorum.isEmpty()
+        && context.loop().getNanoTime() - deferralEndNanos < 0;
   }
 
   /**

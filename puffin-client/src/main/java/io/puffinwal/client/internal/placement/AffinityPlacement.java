@@ -81,13 +81,11 @@ public final class AffinityPlacement implements Placement, Watcher {
   private int fallbackPartition = -1;
 
   /**
-   * A partition in which appends are stalled, or -1. Logs cannot leave it before they have committed
-   * those, so declarations name it even after a move, and its substitutes join it first.
+   * A partition in which appends are stalled, or -1. Logs cannot leave it before they have
+   * committed those, so declarations name it even after a move, and its substitutes join it first.
    */
   private int stalledPartition = -1;
 
-  private List<String> stalledNodeIds = List.of();
-  private boolean wasStalledPartitionPreferred;
   private long lastStallTick;
   private int declaredPartition = -1;
   private long previousPayloadBytes;
@@ -153,43 +151,10 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   @Override
   public void recordStall(int partition) {
-    if (stalledPartition < 0) {
+    if (stalledPartition < 0 || stalledPartition == partition) {
       stalledPartition = partition;
-      stalledNodeIds = listMemberIds(partition);
-      wasStalledPartitionPreferred = partition == preferredPartition;
-    }
-    if (stalledPartition == partition) {
       lastStallTick = cluster.getTick();
     }
-  }
-
-  /**
-   * Logs have not left the stalled partition if its substitute has joined first. Moving them then
-   * gains nothing, and takes CPU time from the remaining joins.
-   */
-  private void cancelMoveAfterSubstitution() {
-    if (wasStalledPartitionPreferred
-        && stalledPartition >= 0
-        && stalledPartition != preferredPartition
-        && !stalledNodeIds.equals(listMemberIds(stalledPartition))
-        && Integer.bitCount(findFailedZones(stalledPartition))
-            <= Integer.bitCount(findFailedZones(preferredPartition))) {
-      leaveDegradedNode(stalledPartition);
-    }
-  }
-
-  private List<String> listMemberIds(int partition) {
-    return cluster.getState().getMembership(partition).members().stream().map(Member::nodeId).toList();
-  }
-
-  @Override
-  public int findStalledZones(int partition) {
-    if (stalledPartition < 0) {
-      return 0;
-    }
-    Route route = cluster.getAppendRoute(stalledPartition);
-    List<String> nodeIds = listTargets(partition);
-    return findZones(stalledPartition, nodeIds::contains) & ~route.getResponsiveZones();
   }
 
   @Override
@@ -204,7 +169,8 @@ public final class AffinityPlacement implements Placement, Watcher {
     if (tick % TICKS_PER_SECOND == 0) {
       measureLoad();
       declareLoad();
-    } else if (declaredPartition != selectDeclaredPartition() || !declaredNodeIds.containsAll(listLoadedNodes())) {
+    } else if (declaredPartition != selectDeclaredPartition()
+        || !declaredNodeIds.containsAll(listLoadedNodes())) {
       declareLoad();
     }
     rules.recordRestart(isVoterRestarting(), tick);
@@ -237,7 +203,6 @@ public final class AffinityPlacement implements Placement, Watcher {
     if (preferredPartition < 0) {
       return;
     }
-    cancelMoveAfterSubstitution();
     LongSummaryStatistics previous = incarnations;
     incarnations =
         cluster.getState().nodes().values().stream()
@@ -337,10 +302,16 @@ public final class AffinityPlacement implements Placement, Watcher {
     int otherStarvedZones =
         findZones(preferredPartition, id -> !id.equals(nodeId) && getQueueDelayNanos(id) > 0);
     boolean hasSpareVoter =
-        route.getZoneCount() - Integer.bitCount(findFailedZones(preferredPartition) | otherStarvedZones)
+        route.getZoneCount()
+                - Integer.bitCount(findFailedZones(preferredPartition) | otherStarvedZones)
             > route.getQuorumSize();
     long delayedTickCount = delays.getDelayedTickCount(nodeId);
-    return rules.justifiesMove(delayNanos, delayedTickCount, getQueueDelayNanos(nodeId) > 0, hasSpareVoter, cluster.getTick())
+    return rules.justifiesMove(
+            delayNanos,
+            delayedTickCount,
+            getQueueDelayNanos(nodeId) > 0,
+            hasSpareVoter,
+            cluster.getTick())
         ? delayNanos
         : 0;
   }
@@ -553,7 +524,10 @@ public final class AffinityPlacement implements Placement, Watcher {
     for (String nodeId : nodeIds) {
       cluster
           .getChannel(nodeId, TrafficClass.CONTROL)
-          .request(createDeclaration(nodeId), DECLARATION_TIMEOUT, response -> handleDeclarationResponse(nodeId, response));
+          .request(
+              createDeclaration(nodeId),
+              DECLARATION_TIMEOUT,
+              response -> handleDeclarationResponse(nodeId, response));
     }
   }
 
@@ -579,7 +553,10 @@ public final class AffinityPlacement implements Placement, Watcher {
     return stalledPartition < 0 ? preferredPartition : stalledPartition;
   }
 
-  /** Returns the preferred partition's targets, and the working nodes that are to join the stalled one. */
+  /**
+   * Returns the preferred partition's targets, and the working nodes that are to join the stalled
+   * one.
+   */
   private List<String> listLoadedNodes() {
     Stream<String> joiningNodeIds =
         cluster.getState().getMembership(selectDeclaredPartition()).members().stream()

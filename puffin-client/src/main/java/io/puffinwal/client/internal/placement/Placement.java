@@ -15,11 +15,6 @@ public interface Placement {
   /** Records that appends in {@code partition} have stalled. Call it in each tick of the stall. */
   default void recordStall(int partition) {}
 
-  /** Returns the mask of the zones whose voter in {@code partition} is silent in a stall. */
-  default int findStalledZones(int partition) {
-    return 0;
-  }
-
   /**
    * Returns true if moving even the logs without appends is worth the connections that it saves.
    */

@@ -253,10 +253,7 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
         && !isRolling
         && context.rollingScopes().size() < MAX_CONCURRENT_MOVE_COUNT
         && metadataLog.getCommittedEntry().segments().size() < MAX_SEGMENTS_FOR_MOVE) {
-      // An idle control channel to a silent node still counts as responsive.
-      var route = cluster.getCallRoute(metadataLogId.partition());
-      int stalledZones = context.placement().findStalledZones(metadataLogId.partition());
-      if (route.isQuorum(route.getResponsiveZones() & ~stalledZones)) {
+      if (cluster.getCallRoute(metadataLogId.partition()).hasResponsiveQuorum()) {
         // An idle log's next append then needs no handshake.
         cluster.getContinuity().requestConfirmations(cluster.getAppendRoute(destination));
         rollSegment(destination);
