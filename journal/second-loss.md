@@ -40,6 +40,9 @@ Values are the longest wait in ms, for three seeds. The last join ends about 0.1
 The barriers matter most. The order gains only about 0.2 s, which is within the seeds' spread, because all running joins share the loop equally. The deferral changes no rule: a barrier may start at any time.
 Its cost is that a standby is replaced up to 3 s later, and a third failure in that time may wait for an operator.
 
+**A mistake.** The first version scanned every declared partition before each start of joins. A join that failed at once was then started again without the retry delay. Seed 2210000536 reported a busy loop; that cause is from reading the code.
+Only partitions that await the scanner are now scanned early. The seed passes, and the final times above are unchanged.
+
 ## A design that lost
 
 The commit "Limit other joins while a stalled partition is joined" limits a node to eight attempts while a declared partition's join runs. That exposed two further costs.

@@ -278,9 +278,10 @@ public final class JoinService {
   private void startWaitingJoins() {
     isStartScheduled = false;
     Set<Integer> loadedIndexes = loadedPartitions.get();
-    // The scanner's slices queue behind the running joins, so it may reach these last.
+    // The scanner's slices queue behind the running joins, so it may reach these last. One that is
+    // not queued may have just failed, and must wait for RETRY_DELAY.
     loadedIndexes.stream()
-        .filter(index -> index < context.table().getPartitions().size())
+        .filter(scanner::isQueued)
         .filter(index -> !joins.containsKey(context.table().getPartition(index)))
         .forEach(this::scanPartition);
     for (Priority priority : Priority.values()) {

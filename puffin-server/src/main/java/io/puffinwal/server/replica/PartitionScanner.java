@@ -35,6 +35,11 @@ public final class PartitionScanner {
     }
   }
 
+  /** Returns true if {@code partition} awaits a visit. */
+  public boolean isQueued(int partition) {
+    return queuedPartitions.get(partition);
+  }
+
   /** Continues after the last visit, so frequent additions do not starve the high indexes. */
   private void visitPartitions() {
     do {
