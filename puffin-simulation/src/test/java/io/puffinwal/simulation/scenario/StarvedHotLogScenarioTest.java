@@ -56,15 +56,18 @@ class StarvedHotLogScenarioTest extends DirectClientScenario {
 
   /** The nodes' reported delays often cross the limit, each at other times. */
   @RepeatedTest(1)
-  void occasionalPausesOfAllNodesCauseFewerMovesThanLogs() {
+  void occasionalPausesOfAllNodesCauseNoMoveOnceThePeaksHaveFormed() {
     startHotLogs(3, 6);
     long rollCount = countRolls();
     meanRunTime = Duration.ofMillis(400);
 
     List.of(ZONE_A, ZONE_B, ZONE_C).forEach(zoneIndex -> starveNodes(zoneIndex, 3));
-    runMillis(30_000);
+    runMillis(10_000);
+    long settledRollCount = countRolls();
+    runMillis(20_000);
 
-    assertThat(countRolls() - rollCount).isLessThan(clients.size());
+    assertThat(settledRollCount - rollCount).isLessThan(clients.size());
+    assertThat(countRolls()).isEqualTo(settledRollCount);
   }
 
   private void assertLatencyRecoversAndMovesEnd() {
@@ -72,7 +75,7 @@ class StarvedHotLogScenarioTest extends DirectClientScenario {
     long rollCount = countRolls();
 
     assertThat(measureP99Millis(5000)).isLessThan(MAX_P99_MILLIS);
-    assertThat(countRolls() - rollCount).isLessThan(clients.size() / 2);
+    assertThat(countRolls()).isEqualTo(rollCount);
   }
 
   /** The round trip between zones is 6 ms, so a log commits at most about 8,000 records/s. */
