@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Runs rounds of faults under load. Each run is a class, so that the runs can overlap. */
 abstract class FaultRunFixture extends ClusterFixture {
@@ -16,6 +17,8 @@ abstract class FaultRunFixture extends ClusterFixture {
 
   static final List<FaultKind> STORED_STATE_FAULTS =
       List.copyOf(EnumSet.range(FaultKind.ROLL_BACK_ZONE, FaultKind.WIPE_ZOOKEEPER));
+
+  final List<String> progressMessages = new CopyOnWriteArrayList<>();
 
   CheckReport runFaults(
       long seed, LocalClusterSpec spec, int roundCount, int logCount, List<FaultKind> kinds)
@@ -32,6 +35,11 @@ abstract class FaultRunFixture extends ClusterFixture {
             logCount,
             RECORDS_PER_SECOND,
             kinds),
-        message -> System.out.println(Instant.now() + " " + message));
+        this::recordProgress);
+  }
+
+  private void recordProgress(String message) {
+    System.out.println(Instant.now() + " " + message);
+    progressMessages.add(message);
   }
 }
