@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.server.access.CertificateAuthority;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -35,6 +36,17 @@ class DeploymentIT {
   @AfterEach
   void killCluster() {
     cluster.close();
+  }
+
+  @Test
+  void setUpIsRepeatableAndHidesZooKeeperFilesFromOtherUsers() throws Exception {
+    assertThat(cluster.initializeCluster())
+        .contains("already exists", "PUFFIN_CLUSTER_ID=")
+        .doesNotContain("Initialized", "node format");
+    for (String path : List.of("zk1", "zk1/version-2")) {
+      assertThat(Files.getPosixFilePermissions(directory.resolve(path)))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
   }
 
   @Test

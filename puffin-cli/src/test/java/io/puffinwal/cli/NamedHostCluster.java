@@ -61,17 +61,24 @@ final class NamedHostCluster implements AutoCloseable {
       authority.issueNodeCertificate("n" + zone, List.of("n" + zone + ".test", "nodes.test"));
       startZooKeeper(zone, "--bootstrap");
     }
-    clientRunner.runSuccessfully(
-        "cluster init --partitions 8 --timeout 2m --zookeeper-secret-file secret --zookeeper %s %s %s"
-            .formatted(
-                CONNECT_STRING,
-                formatTlsFlags("client"),
-                joinZones("--node n%1$d=z%1$d/n%1$d.test:" + NODE_PORT, " ")));
+    assertThat(initializeCluster()).contains("Initialized cluster", "puffin node format");
     for (int zone : ZONES) {
       writeConfig(zone, 0);
       serverRunner.runSuccessfully("node format --config n%d.yaml".formatted(zone));
     }
     restartNodes(0);
+  }
+
+  /** Runs {@code cluster init} and returns its output. */
+  String initializeCluster() throws Exception {
+    return clientRunner
+        .runSuccessfully(
+            "cluster init --partitions 8 --timeout 2m --zookeeper-secret-file secret --zookeeper %s %s %s"
+                .formatted(
+                    CONNECT_STRING,
+                    formatTlsFlags("client"),
+                    joinZones("--node n%1$d=z%1$d/n%1$d.test:" + NODE_PORT, " ")))
+        .stdout();
   }
 
   /** Restarts all nodes with their addresses rotated by {@code offset}, unknown to clients. */

@@ -26,6 +26,17 @@ import picocli.CommandLine.Option;
       "    --node a1=a/host-a1:7400 --node b1=b/host-b1:7400 --node c1=c/host-c1:7400"
     })
 final class InitCommand implements Runnable {
+  private static final String NEW_CLUSTER_FORMAT =
+      """
+      Initialized cluster %s: %d nodes in zones %s, %d partitions.
+      Applications and commands need PUFFIN_CLUSTER_ID=%1$s
+      Next, on each node: puffin node format, then puffin node start.""";
+
+  private static final String EXISTING_CLUSTER_FORMAT =
+      """
+      Cluster %s already exists: %d nodes in zones %s, %d partitions. Nothing was changed.
+      Applications and commands need PUFFIN_CLUSTER_ID=%1$s""";
+
   record Result(UUID clusterId, List<String> zones, int nodeCount, int partitionCount) {}
 
   @Option(
@@ -59,13 +70,12 @@ final class InitCommand implements Runnable {
     var settings = zooKeeperOptions.createSettings(connectString);
     try (ClusterBootstrap bootstrap =
         ClusterBootstrap.open(settings, timeoutOptions.getTimeout())) {
+      boolean isRepeated = bootstrap.findClusterState().isPresent();
       ClusterState state = bootstrap.initializeCluster(nodes, partitionCount);
       outputOptions.printResult(
           new Result(state.clusterId(), state.zones(), state.nodes().size(), partitionCount),
           () ->
-              ("Initialized cluster %s: %d nodes in zones %s, %d partitions.%n"
-                      + "Applications and commands need PUFFIN_CLUSTER_ID=%1$s%n"
-                      + "Next, on each node: puffin node format, then puffin node start.")
+              (isRepeated ? EXISTING_CLUSTER_FORMAT : NEW_CLUSTER_FORMAT)
                   .formatted(
                       state.clusterId(), state.nodes().size(), state.zones(), partitionCount));
     }

@@ -9,6 +9,7 @@ import io.puffinwal.console.ExitCodes;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.server.process.AsyncLogStream;
+import io.puffinwal.storage.disk.OwnerOnlyFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.channels.FileChannel;
@@ -131,8 +132,7 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
     var config = new QuorumPeerConfig();
     config.parseProperties(properties);
     // The repair loads ZooKeeper's classes, which read the system properties that the parser sets.
-    TransactionLogRepair.repairLogs(
-        directory.resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION));
+    TransactionLogRepair.repairLogs(getLogDirectory());
     new DatadirCleanupManager(
             config.getDataDir(),
             config.getDataLogDir(),
@@ -199,6 +199,14 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
       // ZooKeeper consumes this marker. It has no effect on a directory that holds a snapshot.
       Files.writeString(directory.resolve("initialize"), "");
     }
+    // ZooKeeper creates its files by the umask, so their directory must keep other users out.
+    Files.createDirectories(getLogDirectory());
+    OwnerOnlyFiles.restrictTree(directory);
+  }
+
+  /** Returns the directory of ZooKeeper's transaction logs and snapshots. */
+  private Path getLogDirectory() {
+    return directory.resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
   }
 
   /** ZooKeeper turns each key that it does not know into the system property zookeeper.KEY. */
