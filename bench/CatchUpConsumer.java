@@ -1,17 +1,21 @@
-import io.puffinwal.client.ConsumerEvent;
-import io.puffinwal.ownership.ConsumerGroup;
+import io.puffinwal.client.AppendLatencyBucket;
+import io.puffinwal.client.AppendStage;
 import io.puffinwal.client.BackpressureException;
+import io.puffinwal.client.ConsumerEvent;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.ownership.ConsumerGroup;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
-// The clients of catch_up.py.
+// The clients of catch_up.py and backup.py.
 //   write LOG_COUNT RATE SKEW
 //     Registers the consumer, and appends until its input ends. Each input line names the phase
-//     that has ended, whose append latency it prints.
+//     that has ended, whose append latency it prints, with the mean stages of the slowest 1%.
+//   follow LOG_COUNT
+//     Receives and commits records as a second consumer, until it is stopped.
 //   read LOG_COUNT single|group
 //     Verifies and commits records until all logs are less than a second behind.
 // A record starts with its scheduled System.nanoTime(), so both must run on one machine.
@@ -34,7 +38,13 @@ void main(String[] args) {
       var opens = IntStream.range(0, logCount).mapToObj(index -> client.openWriter(PREFIX + index));
       List<LogWriter> writers = opens.toList().stream().map(CompletableFuture::join).toList();
       IO.println("openedLogCount=" + logCount);
-      writeLogs(writers, Long.parseLong(args[2]), Double.parseDouble(args[3]));
+      writeLogs(client, writers, Long.parseLong(args[2]), Double.parseDouble(args[3]));
+    } else if (args[0].equals("follow")) {
+      try (var consumer = client.openConsumer("follower", PREFIX).join()) {
+        while (true) {
+          consumer.commitPages(consumer.pollPages(Duration.ofSeconds(1)).join());
+        }
+      }
     } else if (args[2].equals("group")) {
       try (var group = ConsumerGroup.createBuilder(client, CONSUMER, PREFIX).joinGroup().join()) {
         readLogs(group::pollEvents, group::commitEvents, logCount);
@@ -51,9 +61,9 @@ int getPatternOffset(int logIndex, long sequence) {
   return (int) ((logIndex * 1_000_003L + sequence) * 0x9e3779b97f4a7c15L >>> 44);
 }
 
-void writeLogs(List<LogWriter> writers, long rate, double skew) {
+void writeLogs(PuffinClient client, List<LogWriter> writers, long rate, double skew) {
   var latencies = new Recorder(3);
-  Thread.ofPlatform().start(() -> printPhases(latencies));
+  Thread.ofPlatform().start(() -> printPhases(client, latencies));
   long[] sequences = new long[writers.size()];
   var random = new SplittableRandom(1);
   var payload = ByteBuffer.allocate(RECORD_BYTES);
@@ -94,19 +104,43 @@ void appendRecord(LogWriter writer, ByteBuffer payload, Recorder latencies) {
   }
 }
 
-void printPhases(Recorder latencies) {
+void printPhases(PuffinClient client, Recorder latencies) {
+  List<AppendLatencyBucket> startBuckets = client.getAppendLatencyBuckets();
   for (String phase = IO.readln(); phase != null; phase = IO.readln()) {
     Histogram nanos = latencies.getIntervalHistogram();
+    List<AppendLatencyBucket> endBuckets = client.getAppendLatencyBuckets();
     IO.println(
-        "appends %s: count=%d p50Ms=%.2f p99Ms=%.2f maxMs=%.1f"
+        "appends %s: count=%d p50Ms=%.2f p99Ms=%.2f maxMs=%.1f slowStagesMs=%s"
             .formatted(
                 phase,
                 nanos.getTotalCount(),
                 nanos.getValueAtPercentile(50) / 1e6,
                 nanos.getValueAtPercentile(99) / 1e6,
-                nanos.getMaxValue() / 1e6));
+                nanos.getMaxValue() / 1e6,
+                formatSlowStages(startBuckets, endBuckets, nanos.getTotalCount() / 100)));
+    startBuckets = endBuckets;
   }
   isStopped = true;
+}
+
+/** Averages the highest buckets that together have gained at least minAppendCount appends. */
+String formatSlowStages(
+    List<AppendLatencyBucket> start, List<AppendLatencyBucket> end, long minAppendCount) {
+  long appendCount = 0;
+  Map<AppendStage, Long> microsByStage = new EnumMap<>(AppendStage.class);
+  for (int index = end.size() - 1; index >= 0 && appendCount <= minAppendCount; index--) {
+    appendCount += end.get(index).appendCount() - start.get(index).appendCount();
+    for (AppendStage stage : AppendStage.values()) {
+      long micros =
+          end.get(index).totalMicrosByStage().get(stage)
+              - start.get(index).totalMicrosByStage().get(stage);
+      microsByStage.merge(stage, micros, Long::sum);
+    }
+  }
+  double divisor = 1e3 * appendCount;
+  return microsByStage.values().stream()
+      .map(micros -> "%.1f".formatted(micros / divisor))
+      .collect(Collectors.joining("/"));
 }
 
 /** The time starts with the first event, so it excludes the start of the JVM and of a group. */

@@ -4,6 +4,8 @@ The records are random bytes, which do not compress. An idle consumer holds all 
 first copy and the restore include the truncated ones.
 """
 
+import contextlib
+import os
 import re
 import signal
 import subprocess
@@ -11,6 +13,7 @@ import sys
 import tempfile
 import time
 import urllib.request
+from collections.abc import Iterator
 from pathlib import Path
 
 from local_cluster import Cluster, create_parser, require_success, start_cluster, wait_until
@@ -66,6 +69,17 @@ def measure_catch_up(instance: subprocess.Popen, port: int) -> None:
     )
 
 
+@contextlib.contextmanager
+def use_cpus(cpus: set[int]) -> Iterator[None]:
+    """The processes that start inside the block inherit cpus. An empty set changes nothing."""
+    previous_cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cpus or previous_cpus)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous_cpus)
+
+
 def write_backup(cluster: Cluster, options, store: str) -> None:
     port = options.base_port + 40
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
@@ -74,24 +88,33 @@ def write_backup(cluster: Cluster, options, store: str) -> None:
 
     def end_phase(name: str) -> None:
         print(name, file=writer.stdin)
-        print(writer.stdout.readline(), end="", flush=True)
+        print(writer.stdout.readline().strip(), f"endUnixMs={time.time() * 1000:.0f}", flush=True)
 
-    def start_instance() -> subprocess.Popen:
-        flags = ["--prefix", "ledger/", "--store", store, "--metrics-listen", f"127.0.0.1:{port}"]
-        return cluster.start_command("backup", "start", *flags)
-
-    for phase in ("warm-up", "without backup"):
+    def run_phase(name: str) -> None:
         time.sleep(options.phase_seconds)
-        end_phase(phase)
-    instance = start_instance()
-    measure_catch_up(instance, port)
-    end_phase("first copy")
-    time.sleep(options.phase_seconds)
-    end_phase("second warm-up")
-    measure_steady_state(instance, port, options.phase_seconds)
-    end_phase("with backup")
+        end_phase(name)
+
+    run_phase("warm-up")
+    run_phase("before")
+    with use_cpus(options.instance_cpus):
+        if options.plain_consumer:
+            instance = cluster.start_client(WRITER_SOURCE, "follow", options.logs)
+        else:
+            flags = ["--prefix", "ledger/", "--store", store, "--metrics-listen", f"127.0.0.1:{port}"]
+            instance = cluster.start_command("backup", "start", *flags)
+    if not options.plain_consumer:
+        measure_catch_up(instance, port)
+        end_phase("first copy")
+    run_phase("second warm-up")
+    if options.plain_consumer:
+        time.sleep(options.phase_seconds)
+    else:
+        measure_steady_state(instance, port, options.phase_seconds)
+    end_phase("during")
     instance.send_signal(signal.SIGTERM)
     instance.wait()
+    end_phase("stop")
+    run_phase("after")
     writer.stdin.close()
     require_success(writer)
 
@@ -118,14 +141,23 @@ def run_measurement(arguments: list[str]) -> None:
     add_flag("--node-capacity", default="12GiB", help="default: %(default)s")
     add_flag("--store", help="the URL of an empty store; default: a directory under $TMPDIR")
     add_flag("--zone-rtt", help="default: none")
+    add_flag("--instance-cores", type=int, default=0, help="reserves cores for the instance; default: none")
+    add_flag("--plain-consumer", action="store_true", help="replaces the backup, for a comparison")
+    add_flag("--skip-restore", action="store_true")
     options = parser.parse_args(arguments)
+    cpus = sorted(os.sched_getaffinity(0))
+    if not 0 <= options.instance_cores < len(cpus):
+        parser.error(f"--instance-cores must be from 0 to {len(cpus) - 1}")
+    options.instance_cpus = set(cpus[len(cpus) - options.instance_cores :])
     flags = ["--node-capacity", options.node_capacity]
     flags += ["--zone-rtt", options.zone_rtt] if options.zone_rtt else []
     with tempfile.TemporaryDirectory(prefix="puffin-backup.") as directory:
         store = options.store or f"file://{directory}"
-        with start_cluster(options, *flags) as cluster:
+        with use_cpus(set(cpus) - options.instance_cpus), start_cluster(options, *flags) as cluster:
             cluster.environment["PUFFIN_ZONE"] = "a"
             write_backup(cluster, options, store)
+        if options.plain_consumer or options.skip_restore:
+            return
         with start_cluster(options, *flags) as cluster:
             cluster.environment["PUFFIN_ZONE"] = "a"
             measure_restore(cluster, store)
