@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 final class CursorSampler {
   /** With 40,000 logs, each has its turn every 40 watermarks. */
-  private static final int LOGS_PER_WATERMARK = Integer.getInteger("samples", 16);
+  private static final int LOGS_PER_WATERMARK = 16;
 
   private final SourceCluster cluster;
   private final Map<String, CompletableFuture<Map<Long, Long>>> queries = new HashMap<>();
