@@ -2,6 +2,7 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerEvent;
@@ -153,6 +154,28 @@ class ConsumerOptionsScenarioTest extends DirectClientScenario {
     assertThat(pollUntilNow(consumer)).isEmpty();
 
     assertThat(queries.getCount()).isZero();
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void listingsAreSpreadOverTheInterval() {
+    int partitionCount = 64;
+    startCluster(createSettings(1).withPartitionCount(partitionCount));
+    SimulatedClient reader = startClient();
+    ConsumerOptions options = ConsumerOptions.DEFAULT.withLogChanges(Duration.ofSeconds(1));
+    EventConsumer consumer = openAllSlots(connectClient(reader.getProcess()), "ledger/", options);
+    pollUntilNow(consumer);
+    runMillis(2000);
+    HeldMessages listings =
+        recordMessages(matchSender(reader).and(matchType(MessageType.LIST_METADATA_LOGS)));
+
+    long listingsPerInterval = 3L * partitionCount;
+    for (int step = 0; step < 40; step++) {
+      long previousCount = listings.getCount();
+      runMillis(100);
+      assertThat(listings.getCount() - previousCount).isLessThanOrEqualTo(listingsPerInterval / 4);
+    }
+
+    assertThat((double) listings.getCount()).isCloseTo(4 * listingsPerInterval, withinPercentage(10));
   }
 
   @RepeatedTest(REPETITION_COUNT)

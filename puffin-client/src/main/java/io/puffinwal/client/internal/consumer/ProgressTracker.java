@@ -5,7 +5,9 @@ import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
+import io.puffinwal.protocol.ConsumerSlots;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +15,18 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a {@link ProgressRound} at a fixed period. A slot takes part only after the stream has
- * reached its previous mark, so a consumer that is behind keeps one mark per slot. Not thread-safe.
+ * Includes each slot in one {@link ProgressRound} per interval. A slot takes part only after the
+ * stream has reached its previous mark, so a consumer that is behind keeps one mark per slot. Not
+ * thread-safe.
+ *
+ * <p>The slots are due at different phases of the interval. A round of all slots would be a burst
+ * on every node at once, as would the application's reaction to it (journal/reader-bursts.md). The
+ * phases depend only on the clock, so they are equal in all consumers of a process.
  */
 final class ProgressTracker implements Watcher {
+  /** Each phase reads a partition's segments with its own request. Must be a power of two. */
+  private static final int MAX_PHASE_COUNT = 16;
+
   private final ConsumerContext context;
   private final ClusterView cluster;
   private final ConsumerClock clock;
@@ -24,8 +34,11 @@ final class ProgressTracker implements Watcher {
   private final Scope scope;
   private final long intervalNanos;
   private final Map<Integer, ProgressMark> markBySlot = new TreeMap<>();
+
+  /** The result of {@link #computePeriod} at the start of each slot's last round. */
+  private final long[] lastPeriodBySlot = new long[ConsumerSlots.SLOT_COUNT];
+
   private @Nullable Scope round;
-  private long nextRoundNanos;
 
   ProgressTracker(
       ConsumerContext context,
@@ -39,7 +52,7 @@ final class ProgressTracker implements Watcher {
     this.scope = scope;
     cluster = context.cluster();
     intervalNanos = interval.toNanos();
-    nextRoundNanos = cluster.getLoop().getNanoTime();
+    Arrays.fill(lastPeriodBySlot, Long.MIN_VALUE);
   }
 
   void start() {
@@ -51,9 +64,7 @@ final class ProgressTracker implements Watcher {
   public void handleTick() {
     markBySlot.values().forEach(ProgressMark::checkTargets);
     markBySlot.values().removeIf(ProgressMark::hasEnded);
-    if ((round == null || round.isEnded())
-        && cluster.getLoop().getNanoTime() - nextRoundNanos >= 0
-        && context.buffer().hasSpace()) {
+    if ((round == null || round.isEnded()) && context.buffer().hasSpace()) {
       startRound();
     }
   }
@@ -72,15 +83,18 @@ final class ProgressTracker implements Watcher {
 
   private void startRound() {
     long timeMillis = clock.findEarliestMillis();
+    long nowNanos = cluster.getLoop().getNanoTime();
     List<Integer> slots =
-        follower.listStartedSlots().stream().filter(slot -> !markBySlot.containsKey(slot)).toList();
+        follower.listStartedSlots().stream()
+            .filter(slot -> !markBySlot.containsKey(slot))
+            .filter(slot -> computePeriod(slot, nowNanos) != lastPeriodBySlot[slot])
+            .toList();
     if (timeMillis == ClusterClock.UNCONFIRMED || slots.isEmpty()) {
       return;
     }
-    long lateNanos = cluster.getLoop().getNanoTime() - nextRoundNanos;
-    nextRoundNanos += lateNanos - lateNanos % intervalNanos + intervalNanos;
     Map<Integer, ProgressMark> newMarks = new TreeMap<>();
     for (int slot : slots) {
+      lastPeriodBySlot[slot] = computePeriod(slot, nowNanos);
       newMarks.put(
           slot,
           new ProgressMark(
@@ -99,5 +113,12 @@ final class ProgressTracker implements Watcher {
           newMarks.values().forEach(ProgressMark::finishRound);
         };
     new ProgressRound(context, newRound, newMarks, onEnd).start();
+  }
+
+  /** Slots that share partitions have the same phase, so each partition is listed once. */
+  private long computePeriod(int slot, long nowNanos) {
+    int partitionCount = cluster.getState().partitions().size();
+    int phaseCount = Math.min(MAX_PHASE_COUNT, Integer.lowestOneBit(partitionCount));
+    return Math.floorDiv(nowNanos - slot % phaseCount * intervalNanos / phaseCount, intervalNanos);
   }
 }
