@@ -276,7 +276,7 @@ public final class BackupInstance implements AutoCloseable {
     volatile long watermarkMillis;
 
     /** Guarded by this. */
-    private final ProgressMerger progress = new ProgressMerger();
+    private final ProgressMerger progress = new ProgressMerger(interval);
 
     /** Used only by the worker's thread. */
     private long compactedRunIndex = -1;

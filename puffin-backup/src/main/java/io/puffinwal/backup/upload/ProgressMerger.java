@@ -2,12 +2,13 @@ package io.puffinwal.backup.upload;
 
 import io.puffinwal.client.ConsumerEvent;
 import io.puffinwal.client.SlotProgress;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the progress of one slot in the consumer of the logs and in that of their snapshots. It
- * reports the lesser one once both have advanced, so a shard has one upload in each interval. Not
- * thread-safe.
+ * reports the lesser one once both have advanced, so a shard has one upload in each interval. Both
+ * consumers start a slot's round at the same phase of the interval. Not thread-safe.
  */
 public final class ProgressMerger {
   /** The two consumers of an instance. */
@@ -16,8 +17,15 @@ public final class ProgressMerger {
     SNAPSHOTS
   }
 
+  private final long minAdvanceMillis;
   private long logMillis;
   private long snapshotMillis;
+  private long reportedMillis;
+
+  public ProgressMerger(Duration interval) {
+    // The two rounds of one interval have slightly different times, and must give one report.
+    minAdvanceMillis = interval.toMillis() / 2;
+  }
 
   /** Returns the event for the shard's worker, or null. */
   public @Nullable ConsumerEvent mergeEvent(Source source, ConsumerEvent event) {
@@ -29,12 +37,11 @@ public final class ProgressMerger {
     } else {
       snapshotMillis = progress.timeMillis();
     }
-    if (logMillis == 0 || snapshotMillis == 0) {
+    long mergedMillis = Math.min(logMillis, snapshotMillis);
+    if (mergedMillis - reportedMillis < minAdvanceMillis) {
       return null;
     }
-    var merged = new SlotProgress(progress.slot(), Math.min(logMillis, snapshotMillis));
-    logMillis = 0;
-    snapshotMillis = 0;
-    return merged;
+    reportedMillis = mergedMillis;
+    return new SlotProgress(progress.slot(), mergedMillis);
   }
 }
