@@ -150,6 +150,7 @@ String formatSlowStages(
   var currentLogs = new BitSet();
   List<Long> countsBySecond = new ArrayList<>();
   List<E> events = poll.apply(Duration.ofMinutes(1)).join();
+  IO.println("firstEventCount=" + events.size());
   Duration startCpuTime = getCpuTime();
   long startNanos = System.nanoTime();
   for (; currentLogs.cardinality() < logCount; events = poll.apply(Duration.ofSeconds(1)).join()) {

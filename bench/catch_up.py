@@ -3,12 +3,20 @@
 It prints the consumer's rate, and the append latency before and during the catch-up.
 """
 
+import re
 import subprocess
 import time
+from pathlib import Path
 
-from local_cluster import create_parser, require_success, start_cluster
+from local_cluster import Cluster, create_parser, require_success, start_cluster
 
 SOURCE = "CatchUpConsumer.java"
+
+
+def read_disk_bytes(cluster: Cluster) -> int:
+    """Returns what the nodes have read from their disks, without the page cache's hits."""
+    texts = [Path(f"/proc/{node['pid']}/io").read_text() for node in cluster.nodes.values()]
+    return sum(int(re.search(r"(?m)^read_bytes: (\d+)", text)[1]) for text in texts)
 
 
 def run_measurement(arguments: list[str]) -> None:
@@ -35,9 +43,16 @@ def run_measurement(arguments: list[str]) -> None:
             time.sleep(options.backlog_seconds / 2)
             end_phase(phase)
         mode = "group" if options.group else "single"
-        require_success(
-            cluster.start_client(SOURCE, "read", options.logs, mode, jvm_options=options.consumer_option)
+        start_bytes = read_disk_bytes(cluster)
+        reader = cluster.start_client(
+            SOURCE, "read", options.logs, mode, jvm_options=options.consumer_option, **pipes
         )
+        reader.stdout.readline()
+        end_phase("consumer start")
+        print(reader.stdout.readline(), end="", flush=True)
         end_phase("during")
+        print(reader.stdout.read(), end="")
+        require_success(reader)
+        print(f"diskReadMB={(read_disk_bytes(cluster) - start_bytes) / 1e6:.0f}")
         writer.stdin.close()
         require_success(writer)
