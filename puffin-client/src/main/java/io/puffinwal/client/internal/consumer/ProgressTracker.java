@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProgressTracker implements Watcher {
   /** Each phase reads a partition's segments with its own request. Must be a power of two. */
-  private static final int MAX_PHASE_COUNT = Integer.getInteger("phases", 16);
+  private static final int MAX_PHASE_COUNT = 16;
 
   private final ConsumerContext context;
   private final ClusterView cluster;
