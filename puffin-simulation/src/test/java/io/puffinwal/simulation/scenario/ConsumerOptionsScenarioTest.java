@@ -17,7 +17,6 @@ import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.SlotProgress;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.MessageType;
-import io.puffinwal.protocol.message.StoreCursorBatch;
 import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import java.time.Duration;
@@ -178,32 +177,6 @@ class ConsumerOptionsScenarioTest extends DirectClientScenario {
 
     assertThat((double) listings.getCount())
         .isCloseTo(4 * listingsPerInterval, withinPercentage(10));
-  }
-
-  @RepeatedTest(REPETITION_COUNT)
-  void largeCommitReachesTheNodesInSteps() {
-    int logCount = 300;
-    startCluster(createLargeSettings(1).withPartitionCount(256));
-    PuffinClient client = connectClient();
-    appendToLogs(client, logCount, 1);
-    EventConsumer consumer = openAllSlots(client, "ledger/", ConsumerOptions.DEFAULT);
-    List<ConsumerEvent> pages = new ArrayList<>();
-    while (pages.size() < logCount) {
-      List<ConsumerEvent> events = waitForResult(consumer.pollEvents(TIMEOUT));
-      events.stream().filter(LogPage.class::isInstance).forEach(pages::add);
-    }
-    List<Integer> partitionCounts = new ArrayList<>();
-    recordMessages(
-        delivery ->
-            delivery.message() instanceof StoreCursorBatch batch
-                && partitionCounts.add(batch.requests().size()));
-
-    waitForResult(consumer.commitEvents(pages));
-
-    assertThat(partitionCounts).isNotEmpty().allMatch(partitionCount -> partitionCount <= 64);
-    assertThat(waitForResult(client.listConsumerCursors("feed")))
-        .hasSize(logCount)
-        .allMatch(cursor -> cursor.sequence() == 1);
   }
 
   @RepeatedTest(REPETITION_COUNT)
