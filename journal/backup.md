@@ -119,16 +119,16 @@ Each p99 covers only 8 s. The steady upload path is the same in both versions, s
 
 The watermark's median age was either 2.8 s or at least 3.6 s. The likely cause is the phase between the rounds of the two consumers, because an upload waits for both.
 
-**The appends' p99 misses its target of 10%:** it rose by 15% to 317%. I did not find the cause. There are three candidates. All 64 uploads start at the same moment, and can occupy every core of the shared machine for about 2% of each second.
+**The appends' p99 misses its target of 10%:** it rose by 15% to 317%. I did not find the cause; [a later entry](reader-bursts.md) has the measurements. There are three candidates. All 64 uploads start at the same moment, and can occupy every core of the shared machine for about 2% of each second.
 The node in the instance's zone serves a progress round of 3,000 logs in one burst, besides its pushes. And the phase without the backup came earlier, when the nodes held fewer records.
 
 At the customer's load, 64 uploads, 19 parts of 64 MiB and one receipt per instance make about 90 writes per second. That is a calculation. The confirmations add 32 listings per second, which S3 prices like writes.
 
 ## What remains
 
-1. The appends' p99: measure with the instance on other cores, and with a phase without the backup at the end. Then spread the slots' rounds and uploads over the interval, or limit how many uploads compress at once.
+1. The appends' p99: see [what remains there](reader-bursts.md#what-remains).
 2. Measure with 40,000 and 1,000,000 logs, several instances, and a store with real latency. A progress round queries every idle log, and most snapshot logs are idle. Measure whether compaction keeps up at 200 MB/s per instance.
-3. Start the rounds of the two consumers together, which should save up to 1 s of the watermark's age.
+3. Done [since](reader-bursts.md#changes): the rounds of the two consumers start together.
 4. Run real processes with wrong clocks. Only the model has them.
 5. Two paths have no test with real processes: the stop after a false `trust-disks`, and a restore that is killed halfway. No test replaces a node while the backup holds records; that relies on R26's own tests.
 6. Bind a base to the chain, for example by a running hash per log, so that a head hash also proves the records that retention keeps.

@@ -40,3 +40,21 @@ The unfinished run probably had the same cause.
 
 Only the last was built. In `ReadWindowTest`, with 20 ms of jitter, the mean window rises from 347 KiB to 7,158 KiB, and the queue of the slow link stays below 180 ms. The runs on the idle VM were not repeated with it.
 One run with it on a machine at a load average of 126 averaged 193 MB/s, and stayed above 130 MB/s after its first six seconds.
+
+## With a disk that sustains the appends
+
+`PUFFIN_CONFIG_STORAGE_CACHE_SIZE=256MiB bench/run-scenario catch_up --group --rate 50000 --backlog-seconds 28` ran on ext4 on an otherwise idle 32-core VM, with the new read window. The three nodes hold about 6 GB together.
+The phase now starts at the consumer's first event, so the start of its JVM no longer dilutes it.
+
+| Run | Backlog read, MB | Read from disk, MB | MB/s | Append p99 before, ms | During, ms |
+|---|---|---|---|---|---|
+| A backlog of 32 s | 2,168 | 2,942 | 393 | 3.9 | 8.8 |
+| 1 | 1,930 | 2,542 | 360 | 4.1 | 10.1 |
+| 2 | 1,808 | 2,465 | 502 | 4.2 | 8.0 |
+| 3 | 1,792 | 2,345 | 558 | 5.2 | 7.6 |
+
+Runs 1 to 3 included the steps of a cursor flush, which were [reverted](reader-bursts.md). The disk reads are the three nodes' `read_bytes`, and include their own maintenance.
+
+**The rate meets its target, and the appends do not keep their p99,** although it stays below 15 ms. No second after the first fell below 200 MB/s, so the window's collapse did not recur, but a catch-up lasted only 3 to 6 s.
+In three of the four runs, the slowest appends' stages `node_queue` and `disk` doubled, from about 1.1 and 1.5 ms. One disk serves all three nodes here, so the reads of one node also delay the other two, and the quorum cannot mask them.
+The next measurement needs a disk per node and a longer backlog.
