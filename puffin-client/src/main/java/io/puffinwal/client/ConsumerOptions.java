@@ -9,19 +9,23 @@ import java.time.Duration;
  * turn them on, and they then apply to all later opens until the consumer is dropped.
  *
  * @param changeInterval see {@link #withLogChanges}; zero if no changes are reported
+ * @param hasPeriodicDelivery see {@link #withPeriodicDelivery}
  */
 public record ConsumerOptions(
-    Duration changeInterval, boolean includesInternalLogs, boolean isExemptFromCap) {
+    Duration changeInterval, boolean hasPeriodicDelivery, boolean includesInternalLogs, boolean isExemptFromCap) {
   private static final Duration MIN_CHANGE_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_CHANGE_INTERVAL = Duration.ofDays(1);
 
   /** Records only, as a {@link LogConsumer} receives them. */
-  public static final ConsumerOptions DEFAULT = new ConsumerOptions(Duration.ZERO, false, false);
+  public static final ConsumerOptions DEFAULT = new ConsumerOptions(Duration.ZERO, false, false, false);
 
   /** Throws {@link IllegalArgumentException} for an invalid {@code changeInterval}. */
   public ConsumerOptions {
     if (!changeInterval.isZero()) {
       checkInterval(changeInterval);
+    } else if (hasPeriodicDelivery) {
+      throw new IllegalArgumentException(
+          "hasPeriodicDelivery needs a changeInterval: call withLogChanges first");
     }
   }
 
@@ -33,7 +37,18 @@ public record ConsumerOptions(
    */
   public ConsumerOptions withLogChanges(Duration interval) {
     checkInterval(interval);
-    return new ConsumerOptions(interval, includesInternalLogs, isExemptFromCap);
+    return new ConsumerOptions(interval, hasPeriodicDelivery, includesInternalLogs, isExemptFromCap);
+  }
+
+  /**
+   * Reads each log's new records as one page per change interval, instead of receiving a push at
+   * each commit. A record then arrives up to one interval later, but {@link SlotProgress} does not,
+   * and the nodes' event loops have much less work. Use it if only the progress is urgent.
+   *
+   * @throws IllegalArgumentException unless {@link #withLogChanges} was called before
+   */
+  public ConsumerOptions withPeriodicDelivery() {
+    return new ConsumerOptions(changeInterval, true, includesInternalLogs, isExemptFromCap);
   }
 
   /**
@@ -41,7 +56,7 @@ public record ConsumerOptions(
    * other prefix covers all logs that start with it.
    */
   public ConsumerOptions withInternalLogs() {
-    return new ConsumerOptions(changeInterval, true, isExemptFromCap);
+    return new ConsumerOptions(changeInterval, hasPeriodicDelivery, true, isExemptFromCap);
   }
 
   /**
@@ -49,7 +64,7 @@ public record ConsumerOptions(
    * stops. The open that turns this on needs the right {@code admin} on the prefix.
    */
   public ConsumerOptions withCapExemption() {
-    return new ConsumerOptions(changeInterval, includesInternalLogs, true);
+    return new ConsumerOptions(changeInterval, hasPeriodicDelivery, includesInternalLogs, true);
   }
 
   /** Returns true after {@link #withLogChanges}. */

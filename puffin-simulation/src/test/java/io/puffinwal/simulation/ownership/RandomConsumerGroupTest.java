@@ -48,6 +48,7 @@ class RandomConsumerGroupTest {
   private ConsumerSimulation simulation;
   private GroupSimulation base;
   private RandomSource random;
+  private boolean hasPeriodicDelivery;
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("firstSeed", 1);
@@ -57,6 +58,13 @@ class RandomConsumerGroupTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void groupSkipsNoRecordAndRecovers(long seed) {
+    runSeed(seed);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void groupWithPeriodicDeliverySkipsNoRecordAndRecovers(long seed) {
+    hasPeriodicDelivery = true;
     runSeed(seed);
   }
 
@@ -72,9 +80,10 @@ class RandomConsumerGroupTest {
         new ConsumerSimulation(
             seed, random.pickInt(1, 1, 2), random.pickInt(1, 4, 6), random.pickInt(1, 8, 40));
     base = simulation.base;
-    if (random.drawChance(0.7)) {
-      simulation.options =
+    if (hasPeriodicDelivery || random.drawChance(0.7)) {
+      ConsumerOptions options =
           ConsumerOptions.DEFAULT.withLogChanges(Duration.ofMillis(random.pickInt(300, 1000)));
+      simulation.options = hasPeriodicDelivery ? options.withPeriodicDelivery() : options;
     }
     simulation.configuration =
         builder ->

@@ -11,6 +11,9 @@ import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogChange;
 import io.puffinwal.client.LogPage;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.Records;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.RequestRefusedException;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 
@@ -37,6 +41,7 @@ class ConsumerOptionsScenarioTest extends DirectClientScenario {
   private static final String LOG_NAME = "ledger/0";
   private static final ConsumerOptions CHANGES =
       ConsumerOptions.DEFAULT.withLogChanges(Duration.ofMillis(500));
+  private static final ConsumerOptions PERIODIC = CHANGES.withPeriodicDelivery();
 
   @RepeatedTest(REPETITION_COUNT)
   void changesArriveInOrderWithTheRecords() {
@@ -180,6 +185,78 @@ class ConsumerOptionsScenarioTest extends DirectClientScenario {
   }
 
   @RepeatedTest(REPETITION_COUNT)
+  void periodicDeliveryReadsABusyLogInFewPages() {
+    startCluster(1);
+    SimulatedClient reader = startClient();
+    LogWriter writer = appendToLogs(connectClient(), 1, 1).getFirst();
+    EventConsumer consumer = openAllSlots(connectClient(reader.getProcess()), "ledger/", PERIODIC);
+    pollUntilNow(consumer);
+    HeldMessages responses =
+        recordMessages(matchReceiver(reader).and(matchType(MessageType.RECORDS)));
+
+    int recordCount = 500;
+    for (int count = 0; count < recordCount; count++) {
+      var _ = writer.appendRecord(new byte[1]);
+      runMillis(10);
+    }
+    waitForResult(writer.waitForCommit());
+
+    assertThat(pollUntilNow(consumer).getLast()).endsWith("," + (recordCount + 1) + ")");
+    assertThat(responses.getCount()).isLessThan(recordCount / 15);
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void periodicDeliveryContinuesWhileTheProgressIsBlocked() {
+    startCluster(1);
+    LogWriter writer = appendToLogs(connectClient(), 1, 1).getFirst();
+    EventConsumer consumer = openAllSlots(connectClient(), "ledger/", PERIODIC);
+    pollUntilNow(consumer);
+    waitForResult(writer.appendRecord(new byte[1]));
+    pollUntilNow(consumer);
+
+    dropMessages(matchType(MessageType.LIST_SEGMENT_STATES));
+    waitForResult(writer.appendRecord(new byte[1]));
+    runMillis(5000);
+
+    assertThat(pollRecords(consumer)).extracting(LogRecord::sequence).containsExactly(2L);
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void periodicDeliveryReadsNoUncommittedRecordOfAClosedSegment() {
+    startCluster(1);
+    SimulatedClient reader = startClient();
+    SimulatedClient firstOwner = startClient();
+    LogWriter writer = appendToLogs(connectClient(firstOwner.getProcess()), 1, 1).getFirst();
+    EventConsumer consumer = openAllSlots(connectClient(reader.getProcess()), "ledger/", PERIODIC);
+    pollUntilNow(consumer);
+    waitForResult(writer.appendRecord(new byte[1]));
+    pollUntilNow(consumer);
+
+    // Only the reader's zone stores the last record, and the stream misses the takeover.
+    int readerZone = reader.getProcess().getHost().zoneIndex();
+    dropMessages(matchSender(firstOwner).and(matchReceiverZones(readerZone).negate()));
+    var _ = writer.appendRecord(new byte[] {1});
+    runMillis(20);
+    firstOwner.getProcess().pause();
+    HeldMessages pushes =
+        holdMessages(
+            matchReceiver(reader)
+                .and(
+                    delivery ->
+                        delivery.message() instanceof Records push
+                            && push.records().getSizeBytes() > 2 * RecordBatch.RECORD_HEADER_BYTES));
+    SimulatedClient secondOwner = startClient();
+    disconnect(secondOwner, readerZone);
+    LogWriter successor = waitForResult(connectClient(secondOwner.getProcess()).openWriter(LOG_NAME));
+    assertThat(waitForResult(successor.appendRecord(new byte[] {2}))).isEqualTo(2);
+    runMillis(2000);
+    pushes.release();
+    runMillis(2000);
+
+    assertThat(pollRecords(consumer)).extracting(LogRecord::payload).containsExactly(new byte[] {2});
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
   void emptyPrefixNeitherReadsNorHoldsInternalLogsUntilAnOpenAsksForThem() {
     startCluster(1);
     PuffinClient client = connectClient();
@@ -264,6 +341,12 @@ class ConsumerOptionsScenarioTest extends DirectClientScenario {
     EventConsumer consumer = waitForResult(client.openEventConsumer("feed", prefix, options));
     IntStream.range(0, EventConsumer.SLOT_COUNT).forEach(slot -> consumer.assignSlot(slot, 1));
     return consumer;
+  }
+
+  private List<LogRecord> pollRecords(EventConsumer consumer) {
+    return waitForResult(consumer.pollEvents(Duration.ZERO)).stream()
+        .flatMap(event -> event instanceof LogPage page ? page.records().stream() : Stream.empty())
+        .toList();
   }
 
   /** Polls and commits until the progress of all slots has passed the time of this call. */

@@ -19,4 +19,5 @@ record ConsumerContext(
     ConsumerRegistration consumer,
     RegistrationCheck registration,
     EventBuffer buffer,
-    @Nullable ConsumerClock clock) {}
+    @Nullable ConsumerClock clock,
+    boolean hasPeriodicDelivery) {}

@@ -90,6 +90,24 @@ final class FollowedLog {
         : tail.runBetweenPages(sequence -> getChanges().tryReport(observation, sequence));
   }
 
+  /**
+   * With periodic delivery, delivers the records of {@code observation} and pushes no later ones.
+   * A tail that starts afterwards receives pushes until the next call.
+   */
+  void requestRecords(Observation observation, long committedEndSequence) {
+    if (tail != null && context.hasPeriodicDelivery()) {
+      tail.requestRecords(
+          observation.endSequence(), observation.entry().findOpenSegment(), committedEndSequence);
+    }
+  }
+
+  /** Receives pushes until the next {@link #requestRecords}. */
+  void resumePushes() {
+    if (tail != null) {
+      tail.requestRecords(Long.MAX_VALUE, null, 0);
+    }
+  }
+
   String getLogName() {
     return logName;
   }

@@ -9,10 +9,12 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.reader.LostRecordDetector;
 import io.puffinwal.client.internal.reader.RetainedSubscriber;
+import io.puffinwal.client.internal.reader.RetainedSubscription;
 import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.metadatalog.Creation;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.function.Consumer;
@@ -37,6 +39,9 @@ final class LogTail implements RetainedSubscriber {
 
   /** Written only by the stream's event loop. */
   private volatile long nextSequence;
+
+  /** Written only by the consumer's event loop. */
+  private volatile long pushEndSequence = Long.MAX_VALUE;
 
   /** Has the last record that this tail or an earlier one has delivered. */
   private final LostRecordDetector lossDetector;
@@ -86,6 +91,21 @@ final class LogTail implements RetainedSubscriber {
     return range.contains(sequence) ? range.epoch() : 0;
   }
 
+  /**
+   * Delivers the records below {@code endSequence}, and stops the pushes of later ones. See {@link
+   * RetainedSubscription#resumeDelivery} for the other parameters.
+   */
+  synchronized void requestRecords(
+      long endSequence, @Nullable Segment segment, long committedEndSequence) {
+    boolean isAlreadyRequested = endSequence == pushEndSequence && segment == null;
+    pushEndSequence = endSequence;
+    if (!isAlreadyRequested
+        && nextSequence < endSequence
+        && subscription instanceof RetainedSubscription stream) {
+      stream.resumeDelivery(segment, committedEndSequence);
+    }
+  }
+
   synchronized void cancel() {
     isCancelled = true;
     if (subscription != null) {
@@ -105,6 +125,11 @@ final class LogTail implements RetainedSubscriber {
   @Override
   public boolean hasSpace() {
     return buffer.hasSpace();
+  }
+
+  @Override
+  public long getPushEndSequence() {
+    return pushEndSequence;
   }
 
   @Override

@@ -114,8 +114,10 @@ final class PrefixFollower implements PartitionWatch.Listener {
     return requireNonNull(assignmentBySlot.get(slot)).scope.createChild();
   }
 
+  /** Returns no logs for a slot that is not assigned. */
   List<FollowedLog> listLogs(int slot) {
-    return List.copyOf(requireNonNull(assignmentBySlot.get(slot)).logs);
+    Assignment assignment = assignmentBySlot.get(slot);
+    return assignment == null ? List.of() : List.copyOf(assignment.logs);
   }
 
   /** Returns the follower of a log of an assigned slot, and starts it if necessary. */

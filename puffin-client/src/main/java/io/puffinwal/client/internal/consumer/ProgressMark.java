@@ -67,10 +67,10 @@ final class ProgressMark {
       addChangedLog(log);
     } else if (!hasEnded()) {
       var target = new Target(log);
-      target.committedEnd = segment.startSequence() + bounds.commit().end();
       long maxEnd = segment.startSequence() + bounds.maxEnd();
-      target.observation =
-          new Observation(entry, truncationPoint, maxEnd, clock.computeLatestMillis());
+      target.setObservation(
+          new Observation(entry, truncationPoint, maxEnd, clock.computeLatestMillis()),
+          segment.startSequence() + bounds.commit().end());
       if (!target.tryReach()) {
         targets.add(target);
       }
@@ -109,13 +109,19 @@ final class ProgressMark {
     private FollowedLog log;
 
     /** Null during a query. Its end may exceed {@link #committedEnd}. */
-    @Nullable Observation observation;
+    private @Nullable Observation observation;
 
-    long committedEnd;
+    private long committedEnd;
 
     Target(LogName name) {
       this.name = name;
       log = follower.followLog(name);
+    }
+
+    void setObservation(Observation newObservation, long newCommittedEnd) {
+      observation = newObservation;
+      committedEnd = newCommittedEnd;
+      log.requestRecords(newObservation, newCommittedEnd);
     }
 
     void queryLog() {
@@ -129,13 +135,12 @@ final class ProgressMark {
               view -> {
                 log.getChanges()
                     .setKnownEntry(new KnownEntry(view.entry(), view.metadataLogCommit()));
-                committedEnd = view.endSequence();
-                observation =
+                setObservation(
                     new Observation(
                         view.entry(),
                         view.startSequence(),
-                        committedEnd,
-                        clock.computeLatestMillis());
+                        view.endSequence(),
+                        clock.computeLatestMillis()), view.endSequence());
               });
     }
 

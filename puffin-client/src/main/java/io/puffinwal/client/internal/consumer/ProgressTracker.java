@@ -27,6 +27,9 @@ final class ProgressTracker implements Watcher {
   /** Each phase reads a partition's segments with its own request. Must be a power of two. */
   private static final int MAX_PHASE_COUNT = 16;
 
+  /** With periodic delivery, a slot whose round is this late receives pushes instead. */
+  private static final long MAX_ROUND_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final ConsumerContext context;
   private final ClusterView cluster;
   private final ConsumerClock clock;
@@ -37,6 +40,9 @@ final class ProgressTracker implements Watcher {
 
   /** The result of {@link #computePeriod} at the start of each slot's last round. */
   private final long[] lastPeriodBySlot = new long[ConsumerSlots.SLOT_COUNT];
+
+  /** When each slot's last round started, or its pushes were last resumed. */
+  private final long[] lastRequestNanosBySlot = new long[ConsumerSlots.SLOT_COUNT];
 
   private @Nullable Scope round;
 
@@ -53,6 +59,7 @@ final class ProgressTracker implements Watcher {
     cluster = context.cluster();
     intervalNanos = interval.toNanos();
     Arrays.fill(lastPeriodBySlot, Long.MIN_VALUE);
+    Arrays.fill(lastRequestNanosBySlot, cluster.getLoop().getNanoTime());
   }
 
   void start() {
@@ -66,6 +73,20 @@ final class ProgressTracker implements Watcher {
     markBySlot.values().removeIf(ProgressMark::hasEnded);
     if ((round == null || round.isEnded()) && context.buffer().hasSpace()) {
       startRound();
+    }
+    if (context.hasPeriodicDelivery()) {
+      resumePushesOfLateSlots();
+    }
+  }
+
+  /** One unavailable log blocks the next round, but must not block the records of other logs. */
+  private void resumePushesOfLateSlots() {
+    long nowNanos = cluster.getLoop().getNanoTime();
+    for (int slot = 0; slot < ConsumerSlots.SLOT_COUNT; slot++) {
+      if (nowNanos - lastRequestNanosBySlot[slot] > intervalNanos + MAX_ROUND_DELAY_NANOS) {
+        lastRequestNanosBySlot[slot] = nowNanos;
+        follower.listLogs(slot).forEach(FollowedLog::resumePushes);
+      }
     }
   }
 
@@ -95,6 +116,7 @@ final class ProgressTracker implements Watcher {
     Map<Integer, ProgressMark> newMarks = new TreeMap<>();
     for (int slot : slots) {
       lastPeriodBySlot[slot] = computePeriod(slot, nowNanos);
+      lastRequestNanosBySlot[slot] = nowNanos;
       newMarks.put(
           slot,
           new ProgressMark(

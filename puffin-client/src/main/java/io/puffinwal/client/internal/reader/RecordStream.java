@@ -14,6 +14,7 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.AsyncSemaphore.Permit;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
@@ -29,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One subscription to a replay or a tail. A {@link PagePrefetcher} reads the records that are known
  * to be committed; after them, a {@link TailFollower} receives pushes. The methods of {@link
- * Flow.Subscription} are thread-safe, and the others run on the event loop.
+ * RetainedSubscription} are thread-safe, and the others run on the event loop.
  */
-final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCall {
+final class RecordStream implements RetainedSubscription, CallDispatcher.PendingCall {
   /** A blocked replay keeps its permit this long, which paces the start of thousands of them. */
   private static final long BLOCKED_PERMIT_NANOS = 1_000_000;
 
@@ -118,6 +119,19 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
   }
 
   @Override
+  public void resumeDelivery(@Nullable Segment segment, long committedEndSequence) {
+    dispatcher.executeStreamTask(
+        () -> {
+          // The view's segment may have been closed, and then has uncommitted records at the
+          // sequences of its successor.
+          if (view != null && segment != null && segment.equals(view.entry().findOpenSegment())) {
+            view = view.withEnd(committedEndSequence, false);
+          }
+          advance();
+        });
+  }
+
+  @Override
   public void abort(PuffinException cause) {
     signalSubscription();
     signalEnd(cause);
@@ -194,6 +208,11 @@ final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCal
 
   long getNextSequence() {
     return nextSequence;
+  }
+
+  boolean needsPushes() {
+    return retainedSubscriber == null
+        || getUnreadSequence() < retainedSubscriber.getPushEndSequence();
   }
 
   /** Returns the latest view. Valid once the first query has returned. */

@@ -18,6 +18,9 @@ public interface RetainedSubscriber extends Flow.Subscriber<List<LogRecord>> {
   /** Returns true if the stream may deliver a push now. */
   boolean hasSpace();
 
+  /** Returns the sequence from which the stream needs no pushes, or {@link Long#MAX_VALUE}. */
+  long getPushEndSequence();
+
   /** Reports, possibly repeatedly, that committed records wait for demand. */
   void handleBacklog();
 

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>While both exist it has no timer and sends nothing. A replica that is cut off from the writer
  * learns the commits from its peers (R19), and one that is cut off from those ends its
  * subscriptions.
+ *
+ * <p>A push ends the segment's subscription unless the stream {@link RecordStream#needsPushes}.
  */
 final class TailFollower {
   /** Subscriptions that last this long reset the backoff. */
@@ -112,6 +114,9 @@ final class TailFollower {
     long startIndex = stream.getNextSequence() - segment.startSequence();
     usedCreditBytes = 0;
     rotationState = RotationState.NONE;
+    if (!stream.needsPushes()) {
+      return;
+    }
     subscribedTombstoneGeneration = view.confirmedTombstoneGeneration();
     segmentSubscription =
         PushSubscription.subscribe(
@@ -338,7 +343,9 @@ final class TailFollower {
       }
       usedCreditBytes += records.getSizeBytes();
       stream.addRecords(service.convertRecords(name, segment, records), charge);
-      if (rotationState == RotationState.OVERDUE) {
+      if (!stream.needsPushes()) {
+        cancelSegmentSubscription();
+      } else if (rotationState == RotationState.OVERDUE) {
         rotateVoter();
       }
       stream.advance();
