@@ -11,9 +11,10 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
 // The clients of catch_up.py and backup.py.
-//   write LOG_COUNT RATE SKEW
-//     Registers the consumer, and appends until its input ends. Each input line names the phase
-//     that has ended, whose append latency it prints, with the mean stages of the slowest 1%.
+//   write LOG_COUNT RATE SKEW hold|release
+//     Appends until its input ends. With hold, it first registers the consumer. Each input line
+//     names the phase that has ended, whose append latency it prints, with the mean stages of the
+//     slowest 1%.
 //   follow LOG_COUNT
 //     Receives and commits records as a second consumer, until it is stopped.
 //   read LOG_COUNT single|group
@@ -34,7 +35,9 @@ void main(String[] args) {
   var builder = PuffinClient.createBuilder(System.getenv("PUFFIN_ENDPOINTS")).setZone("a");
   try (var client = builder.build()) {
     if (args[0].equals("write")) {
-      client.openConsumer(CONSUMER, PREFIX).join().close();
+      if (args[4].equals("hold")) {
+        client.openConsumer(CONSUMER, PREFIX).join().close();
+      }
       var opens = IntStream.range(0, logCount).mapToObj(index -> client.openWriter(PREFIX + index));
       List<LogWriter> writers = opens.toList().stream().map(CompletableFuture::join).toList();
       IO.println("openedLogCount=" + logCount);

@@ -83,7 +83,8 @@ def use_cpus(cpus: set[int]) -> Iterator[None]:
 def write_backup(cluster: Cluster, options, store: str) -> None:
     port = options.base_port + 40
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
-    writer = cluster.start_client(WRITER_SOURCE, "write", options.logs, options.rate, 2, **pipes)
+    mode = "release" if options.no_idle_consumer else "hold"
+    writer = cluster.start_client(WRITER_SOURCE, "write", options.logs, options.rate, 2, mode, **pipes)
     writer.stdout.readline()
 
     def end_phase(name: str) -> None:
@@ -143,6 +144,7 @@ def run_measurement(arguments: list[str]) -> None:
     add_flag("--zone-rtt", help="default: none")
     add_flag("--instance-cores", type=int, default=0, help="reserves cores for the instance; default: none")
     add_flag("--plain-consumer", action="store_true", help="replaces the backup, for a comparison")
+    add_flag("--no-idle-consumer", action="store_true", help="lets the nodes release truncated records")
     add_flag("--skip-restore", action="store_true")
     options = parser.parse_args(arguments)
     cpus = sorted(os.sched_getaffinity(0))

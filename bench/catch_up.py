@@ -32,7 +32,8 @@ def run_measurement(arguments: list[str]) -> None:
     options = parser.parse_args(arguments)
     with start_cluster(options, "--node-capacity", options.node_capacity) as cluster:
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
-        writer = cluster.start_client(SOURCE, "write", options.logs, options.rate, options.skew, **pipes)
+        load = [options.logs, options.rate, options.skew]
+        writer = cluster.start_client(SOURCE, "write", *load, "hold", **pipes)
 
         def end_phase(name: str) -> None:
             print(name, file=writer.stdin)
