@@ -57,11 +57,42 @@ class DataLossRulesTest extends ShardFixture {
   void recordsAreNotReleasedIntoAnEmptiedStore() throws Exception {
     uploadRecords(uploader, 0, 1);
     store.objects.clear();
-    uploadRecords(uploader, 1, 2);
 
+    assertThatIOException().isThrownBy(() -> uploadRecords(uploader, 1, 2));
     assertThatIOException().isThrownBy(uploader::commitCursors);
 
+    assertThat(store.objects).isEmpty();
     assertThat(committedSequence).isZero();
+  }
+
+  @Test
+  void uploadThatTheStoreHasLostIsNeitherCommittedNorContinued() throws Exception {
+    uploadRecords(uploader, 0, 1);
+    uploader.commitCursors();
+    uploadRecords(uploader, 1, 2);
+    store.objects.remove(shard.getKey(new RunId(1, 1)));
+
+    assertThatThrownBy(uploader::commitCursors).isInstanceOf(StaleUploadException.class);
+    assertThatThrownBy(() -> uploadRecords(uploader, 2, 3))
+        .isInstanceOf(StaleUploadException.class);
+
+    assertThat(committedSequence).isEqualTo(1);
+    uploadRecords(new ShardUploader(shard, this), committedSequence, 3);
+    assertThat(readRecords()).isEqualTo(createRecords(0, 3));
+  }
+
+  @Test
+  void uploaderDoesNotContinueInAnOlderCopyOfTheStore() throws Exception {
+    uploadRecords(uploader, 0, 1);
+    Map<String, byte[]> olderCopy = Map.copyOf(store.objects);
+    uploadRecords(uploader, 1, 2);
+    uploader.commitCursors();
+    store.objects.keySet().retainAll(olderCopy.keySet());
+
+    assertThatThrownBy(() -> uploadRecords(uploader, 2, 3))
+        .isInstanceOf(StaleUploadException.class);
+
+    assertThat(readRecords()).isEqualTo(createRecords(0, 1));
   }
 
   @Test

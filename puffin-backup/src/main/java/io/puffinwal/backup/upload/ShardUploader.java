@@ -1,5 +1,7 @@
 package io.puffinwal.backup.upload;
 
+import io.puffinwal.backup.format.Manifest;
+import io.puffinwal.backup.store.DamagedObjectException;
 import io.puffinwal.backup.format.RunId;
 import io.puffinwal.backup.format.Shard;
 import io.puffinwal.backup.format.Timeline;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * and omits what that has. An uploader that has paused can also win a number whose upload a
  * compaction has deleted. It therefore {@linkplain #confirmUploads confirms} its uploads before it
  * relies on them.
+ *
+ * <p>Another file system at the store's path, or an older copy of the store, accepts uploads too.
+ * Each upload and commit therefore first {@linkplain #checkLastUpload reads the last upload back}.
  */
 public final class ShardUploader {
   /** Records do not wait longer for the consumers' registrations; only the watermark does. */
@@ -42,7 +47,8 @@ public final class ShardUploader {
   private final Map<String, LogPage> uncommittedPages = new HashMap<>();
 
   private @Nullable ChainEnd chain;
-  private @Nullable Upload unconfirmedUpload;
+  private @Nullable Upload lastUpload;
+  private boolean isLastUploadConfirmed;
   private long lastChangeMillis;
 
   public ShardUploader(Shard shard, SourceCluster cluster) {
@@ -79,8 +85,9 @@ public final class ShardUploader {
             page.logName(), new LogPage(page.logName(), List.of(page.records().getLast())));
       }
     }
-    unconfirmedUpload = new Upload(next.nextNumber() - 1, next.summary());
-    return unconfirmedUpload;
+    lastUpload = new Upload(next.nextNumber() - 1, next.summary());
+    isLastUploadConfirmed = false;
+    return lastUpload;
   }
 
   /** Lets the cluster release the uploaded records. Returns false if there were none. */
@@ -88,6 +95,7 @@ public final class ShardUploader {
     if (uncommittedPages.isEmpty()) {
       return false;
     }
+    checkLastUpload();
     confirmUploads();
     cluster.commitPages(List.copyOf(uncommittedPages.values()));
     uncommittedPages.clear();
@@ -102,6 +110,7 @@ public final class ShardUploader {
       throws IOException, DiscontinuityException, StaleUploadException {
     ChainEnd end = chain;
     boolean isJustRead = end == null;
+    checkLastUpload();
     // After the last number of a deleted run, an upload would break the true chain.
     if (end == null || end.nextNumber() % shard.timeline().shortRunLength() == 0) {
       confirmUploads();
@@ -138,21 +147,43 @@ public final class ShardUploader {
    * the run states the true hash.
    */
   private void confirmUploads() throws IOException, StaleUploadException {
-    Upload upload = unconfirmedUpload;
-    if (upload == null) {
+    Upload upload = lastUpload;
+    if (upload == null || isLastUploadConfirmed) {
       return;
     }
-    // An emptied bucket or another file system at the store's path accepts uploads too.
+    String startName = RunId.formatNumber(upload.number);
+    if (!shard.store().listObjects(shard.getRunDirectory(), startName).isEmpty()) {
+      checkChainHasUpload(upload);
+    }
+    isLastUploadConfirmed = true;
+  }
+
+  /** Checks that the store has this timeline, and the last upload of this uploader. */
+  private void checkLastUpload() throws IOException, StaleUploadException {
     if (!Timeline.readTimeline(shard.store(), shard.timeline().number()).equals(shard.timeline())) {
       throw new IOException("The store now holds another backup: store=" + shard.store().getUrl());
     }
-    String startName = RunId.formatNumber(upload.number);
-    if (!shard.store().listObjects(shard.getRunDirectory(), startName).isEmpty()
-        && !new ShardReader(shard, new ManifestCache())
-            .runQuery(view -> view.hasUpload(upload.number, upload.summary.hash()))) {
+    Upload upload = lastUpload;
+    if (upload != null && !hasOwnObject(upload)) {
+      checkChainHasUpload(upload);
+    }
+  }
+
+  private boolean hasOwnObject(Upload upload) throws IOException {
+    try {
+      Manifest manifest = Manifest.readManifest(shard, new RunId(upload.number, upload.number));
+      return manifest.getLastUpload().hash().equals(upload.summary.hash());
+    } catch (DamagedObjectException e) {
+      // A compaction may have replaced it.
+      return false;
+    }
+  }
+
+  private void checkChainHasUpload(Upload upload) throws IOException, StaleUploadException {
+    if (!new ShardReader(shard, new ManifestCache())
+        .runQuery(view -> view.hasUpload(upload.number, upload.summary.hash()))) {
       throw new StaleUploadException(shard.index(), upload.number);
     }
-    unconfirmedUpload = null;
   }
 
   private @Nullable List<ConsumerDescription> findConsumers() {
