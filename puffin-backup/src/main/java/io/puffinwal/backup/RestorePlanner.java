@@ -46,8 +46,12 @@ final class RestorePlanner {
 
   /** See {@link Backup#planRestore}. */
   static RestorePoint planRestore(
-      List<ShardReader> shards, @Nullable Instant time, String logPrefix) throws IOException {
+      List<ShardReader> wholeShards, @Nullable Instant time, String logPrefix) throws IOException {
+    List<ShardReader> shards = wholeShards.stream().map(ShardReader::reopenBeforeGap).toList();
     TimeRange range = TimeRange.readRange(shards);
+    if (time == null || time.toEpochMilli() > range.watermarkMillis()) {
+      checkNoGap(shards, range);
+    }
     long timeMillis = time == null ? range.watermarkMillis() : time.toEpochMilli();
     checkTime(range, timeMillis);
     var planner =
@@ -72,6 +76,25 @@ final class RestorePlanner {
         Instant.ofEpochMilli(timeMillis),
         logs.stream().map(PlannedLog::log).toList(),
         List.copyOf(consumersByName.values()));
+  }
+
+  /** A restore that ends before a gap loses the later records, so the caller must name its time. */
+  private static void checkNoGap(List<ShardReader> shards, TimeRange range) throws IOException {
+    List<String> missingKeys =
+        ShardReader.queryAll(shards, view -> view.getCatalog().findMissingKey(view.getShard())).stream()
+            .flatMap(Optional::stream)
+            .toList();
+    if (!missingKeys.isEmpty()) {
+      throw new BackupException(
+          "An object or the run with it is missing: key=%s shardCount=%d. %s Nothing was changed."
+              .formatted(
+                  missingKeys.getFirst(),
+                  missingKeys.size(),
+                  range.isEmpty()
+                      ? "No time can be restored without it."
+                      : "To restore the history before it, pass --until %s or an earlier time."
+                          .formatted(Instant.ofEpochMilli(range.watermarkMillis()))));
+    }
   }
 
   private static void checkTime(TimeRange range, long timeMillis) {

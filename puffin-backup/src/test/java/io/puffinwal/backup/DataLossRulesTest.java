@@ -16,6 +16,11 @@ import io.puffinwal.client.LogRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.Arrays;
+import java.time.Instant;
+import io.puffinwal.restore.SourceLog;
+import io.puffinwal.backup.read.ShardReader;
+import io.puffinwal.backup.read.ManifestCache;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -164,6 +169,23 @@ class DataLossRulesTest extends ShardFixture {
     assertThatIOException().isThrownBy(() -> compactShard(new Expiry(Long.MAX_VALUE, 0)));
 
     assertThat(listKeys()).isEqualTo(keys);
+  }
+
+  @Test
+  void historyBeforeAMissingUploadIsRestoredOnlyToANamedTime() throws Exception {
+    uploadRecords(uploader, 0, 4);
+    store.objects.remove(shard.getKey(new RunId(2, 2)));
+    List<ShardReader> shards = List.of(new ShardReader(shard, new ManifestCache()));
+    Instant lastTime = Instant.ofEpochMilli(getTimestampMillis(1) + 3400);
+
+    for (Instant time : Arrays.asList(null, lastTime.plusMillis(1))) {
+      assertThatThrownBy(() -> RestorePlanner.planRestore(shards, time, ""))
+          .isInstanceOf(BackupException.class)
+          .hasMessageContainingAll(shard.getKey(new RunId(2, 2)), "--until " + lastTime);
+    }
+    RestorePoint point = RestorePlanner.planRestore(shards, lastTime, "");
+
+    assertThat(point.listLogs()).extracting(SourceLog::endSequence).containsExactly(2L);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.puffinwal.backup.store.ObjectStore.StoredObject;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -18,14 +19,25 @@ import java.util.TreeSet;
  * such runs are deleted.
  *
  * @param runs the others. They are consecutive from upload 0 on, and the merged ones come first
+ * @param hasGap whether the upload after {@code runs} is missing, although a later one exists
  */
-public record Catalog(List<RunId> runs, List<RunId> replacedRuns) {
+public record Catalog(List<RunId> runs, List<RunId> replacedRuns, boolean hasGap) {
   /**
    * Lists the runs. The result includes every upload that had completed before the call.
    *
    * @throws DamagedObjectException if an upload is missing before the last one
    */
   public static Catalog listRuns(Shard shard) throws IOException {
+    Catalog catalog = listRunsBeforeGap(shard);
+    Optional<String> missingKey = catalog.findMissingKey(shard);
+    if (missingKey.isPresent()) {
+      throw new DamagedObjectException(missingKey.get(), "or the run with it is missing");
+    }
+    return catalog;
+  }
+
+  /** Like {@link #listRuns}, but omits the runs after a missing upload. */
+  static Catalog listRunsBeforeGap(Shard shard) throws IOException {
     long previousGapNumber = -1;
     while (true) {
       Set<RunId> ids =
@@ -47,13 +59,10 @@ public record Catalog(List<RunId> runs, List<RunId> replacedRuns) {
           nextNumber = id.lastNumber() + 1;
         }
       }
-      if (runs.size() + replacedRuns.size() == ids.size()) {
-        return new Catalog(runs, replacedRuns);
-      }
+      boolean hasGap = runs.size() + replacedRuns.size() < ids.size();
       // A listing can also miss a new upload and show its successor, but not twice.
-      if (nextNumber == previousGapNumber) {
-        throw new DamagedObjectException(
-            shard.getKey(new RunId(nextNumber, nextNumber)), "or the run with it is missing");
+      if (!hasGap || nextNumber == previousGapNumber) {
+        return new Catalog(runs, replacedRuns, hasGap);
       }
       previousGapNumber = nextNumber;
     }
@@ -61,6 +70,13 @@ public record Catalog(List<RunId> runs, List<RunId> replacedRuns) {
 
   public long getUploadCount() {
     return runs.isEmpty() ? 0 : runs.getLast().lastNumber() + 1;
+  }
+
+  /** Returns the key of the first upload in the gap. */
+  public Optional<String> findMissingKey(Shard shard) {
+    return hasGap
+        ? Optional.of(shard.getKey(new RunId(getUploadCount(), getUploadCount())))
+        : Optional.empty();
   }
 
   /** Returns the number of leading runs that list every log. */

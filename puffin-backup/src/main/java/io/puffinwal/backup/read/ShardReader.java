@@ -16,19 +16,30 @@ import org.jspecify.annotations.Nullable;
 public final class ShardReader {
   private final Shard shard;
   private final ManifestCache cache;
+  private final Request<Shard, Catalog> listRuns;
 
   /** Guarded by this. */
   private @Nullable ShardView view;
 
   /** Lists the shard at the first query. */
   public ShardReader(Shard shard, ManifestCache cache) {
+    this(shard, cache, Catalog::listRuns);
+  }
+
+  private ShardReader(Shard shard, ManifestCache cache, Request<Shard, Catalog> listRuns) {
     this.shard = shard;
     this.cache = cache;
+    this.listRuns = listRuns;
+  }
+
+  /** Returns a reader for which the shard ends before its first missing upload. */
+  public ShardReader reopenBeforeGap() {
+    return new ShardReader(shard, cache, Catalog::listRunsBeforeGap);
   }
 
   /** Returns a reader that lists the shard anew. */
   public ShardReader reopenShard() {
-    return new ShardReader(shard, cache);
+    return new ShardReader(shard, cache, listRuns);
   }
 
   public ObjectStore getStore() {
@@ -71,6 +82,6 @@ public final class ShardReader {
   }
 
   private ShardView listView() throws IOException {
-    return new ShardView(shard, Catalog.listRuns(shard), cache);
+    return new ShardView(shard, listRuns.runRequest(shard), cache);
   }
 }
