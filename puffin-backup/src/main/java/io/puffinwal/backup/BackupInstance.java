@@ -46,6 +46,9 @@ public final class BackupInstance implements AutoCloseable {
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
   private static final int MAX_BUFFER_BYTES = 1 << 30;
 
+  /** An instance that uploads nothing for this many intervals leaves its shards to the others. */
+  private static final int POLL_TIMEOUT_INTERVAL_COUNT = 30;
+
   /** One iteration of a thread. */
   private interface Step {
     void runStep() throws InterruptedException;
@@ -107,6 +110,7 @@ public final class BackupInstance implements AutoCloseable {
         ConsumerGroup.createBuilder(
                 client, TimelineOpener.getLogConsumerName(timeline), timeline.logPrefix())
             .setOptions(options)
+            .setPollTimeout(settings.interval().multipliedBy(POLL_TIMEOUT_INTERVAL_COUNT))
             .joinGroup()
             .join();
     EventConsumer snapshots;
@@ -202,6 +206,12 @@ public final class BackupInstance implements AutoCloseable {
   }
 
   private void pollLogs() throws InterruptedException {
+    // Another instance may still reach the store, and takes the shards after the poll timeout.
+    if (!assignments.isEmpty()
+        && assignments.values().stream().allMatch(assignment -> assignment.worker.isRetrying())) {
+      Thread.sleep(POLL_WAIT);
+      return;
+    }
     for (ConsumerEvent event : cluster.logs().pollEvents(POLL_WAIT).join()) {
       int slot = event.getSlot();
       if (event instanceof SlotAssigned assigned) {

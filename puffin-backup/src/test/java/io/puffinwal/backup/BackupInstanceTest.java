@@ -20,6 +20,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import io.puffinwal.backup.store.ObjectStore;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +44,10 @@ class BackupInstanceTest {
     /** Runs before each write, with its key. */
     volatile Consumer<String> beforeCreation = _ -> {};
 
+    UnreliableStore(NavigableMap<String, byte[]> objects) {
+      super(objects);
+    }
+
     @Override
     public boolean createObject(String key, byte[] content) throws IOException {
       beforeCreation.accept(key);
@@ -54,7 +61,7 @@ class BackupInstanceTest {
   private final TestCluster cluster = TestCluster.start();
   private final PuffinClient client =
       cluster.createClientBuilder().setOperationTimeout(Duration.ofMinutes(1)).build();
-  private final UnreliableStore store = new UnreliableStore();
+  private final UnreliableStore store = new UnreliableStore(new ConcurrentSkipListMap<>());
   private final List<BackupInstance> instances = new ArrayList<>();
 
   @AfterEach
@@ -100,6 +107,26 @@ class BackupInstanceTest {
 
     assertThat(second.getMetrics().shardCount()).isEqualTo(EventConsumer.SLOT_COUNT);
     assertThat(Backup.open(store).readStatus().recordCount()).isEqualTo(logCount);
+    assertThat(Backup.open(store).verifyObjects(List.of(), null, _ -> {}).problems()).isEmpty();
+  }
+
+  @Test
+  void instanceThatAloneCannotWriteLeavesItsShardsUntilItCan() throws Exception {
+    var ownStore = new UnreliableStore(store.objects);
+    BackupInstance failing = startInstance(ownStore, "ledger/", null);
+    BackupInstance healthy = startInstance("ledger/", null);
+    waitUntil(() -> healthy.getMetrics().shardCount() == EventConsumer.SLOT_COUNT / 2);
+
+    ownStore.isDown = true;
+    appendAndTruncate("ledger/0", 2);
+    waitForWatermark();
+
+    assertThat(healthy.getMetrics().shardCount()).isEqualTo(EventConsumer.SLOT_COUNT);
+    ownStore.isDown = false;
+    waitUntil(() -> healthy.getMetrics().shardCount() == EventConsumer.SLOT_COUNT / 2);
+    waitForWatermark();
+    assertThat(failing.getMetrics().shardCount()).isEqualTo(EventConsumer.SLOT_COUNT / 2);
+    assertThat(readSequences("ledger/0")).containsExactly(0L, 1L);
     assertThat(Backup.open(store).verifyObjects(List.of(), null, _ -> {}).problems()).isEmpty();
   }
 
@@ -209,6 +236,11 @@ class BackupInstanceTest {
 
   private BackupInstance startInstance(String logPrefix, @Nullable Integer timeline)
       throws IOException {
+    return startInstance(store, logPrefix, timeline);
+  }
+
+  private BackupInstance startInstance(ObjectStore target, String logPrefix, @Nullable Integer timeline)
+      throws IOException {
     var settings =
         new BackupSettings(
             logPrefix,
@@ -216,7 +248,7 @@ class BackupInstanceTest {
             timeline,
             Duration.ofMillis(300),
             null);
-    instances.add(BackupInstance.start(client, cluster.getClusterId(), store, settings));
+    instances.add(BackupInstance.start(client, cluster.getClusterId(), target, settings));
     return instances.getLast();
   }
 

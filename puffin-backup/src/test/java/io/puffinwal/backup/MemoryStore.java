@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A store whose objects a test can change. */
 class MemoryStore implements ObjectStore {
-  final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  final NavigableMap<String, byte[]> objects;
   final AtomicLong readCount = new AtomicLong();
 
   /** Runs once, after the next object has been created. */
@@ -20,6 +20,14 @@ class MemoryStore implements ObjectStore {
 
   interface Fault {
     void injectFault() throws IOException;
+  }
+
+  MemoryStore() {
+    this(new ConcurrentSkipListMap<>());
+  }
+
+  MemoryStore(NavigableMap<String, byte[]> objects) {
+    this.objects = objects;
   }
 
   @Override

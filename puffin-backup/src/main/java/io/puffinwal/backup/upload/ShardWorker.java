@@ -49,6 +49,8 @@ public final class ShardWorker {
   private final Thread thread;
   private long lastCommitNanos = System.nanoTime() - COMMIT_INTERVAL.toNanos();
 
+  private volatile boolean isRetrying;
+
   // Guarded by this. An event stays until it is stored.
   private final Queue<BufferedEvent> events = new ArrayDeque<>();
   private int bufferedBytes;
@@ -112,6 +114,11 @@ public final class ShardWorker {
     notifyAll();
   }
 
+  /** Returns true from a failed upload until its success, or the worker's end. */
+  public boolean isRetrying() {
+    return isRetrying;
+  }
+
   public void waitForStop(Duration timeout) throws InterruptedException {
     thread.join(timeout);
   }
@@ -122,8 +129,10 @@ public final class ShardWorker {
       for (List<ConsumerEvent> due = waitForEvents(); !due.isEmpty(); due = waitForEvents()) {
         try {
           uploadEvents(due);
+          isRetrying = false;
           retryDelay = MIN_RETRY_DELAY;
         } catch (IOException e) {
+          isRetrying = true;
           listener.handleStoreFailure(e);
           Thread.sleep(retryDelay);
           retryDelay =
@@ -134,6 +143,7 @@ public final class ShardWorker {
     } catch (Throwable e) {
       listener.handleTermination(e);
     } finally {
+      isRetrying = false;
       stop();
       removeEvents(Integer.MAX_VALUE);
     }
