@@ -11,10 +11,11 @@ final class ProgressPrinter implements AutoCloseable {
 
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
 
+  /** {@code formatLine} returns an empty string while there is nothing to report. */
   ProgressPrinter(Supplier<String> formatLine) {
     var _ =
         executor.scheduleAtFixedRate(
-            () -> System.err.println(formatLine.get()),
+            () -> formatLine.get().lines().forEach(System.err::println),
             PERIOD_SECONDS,
             PERIOD_SECONDS,
             TimeUnit.SECONDS);

@@ -81,7 +81,12 @@ final class StartCommand implements Callable<Integer> {
         System.err.printf(
             "Backing up: prefix=%s store=%s timeline=%d consumers=%s%n",
             prefix, store.getUrl(), instance.getTimeline(), instance.getConsumerNames());
-        instance.waitForTermination().join();
+        var progress = new CatchUpProgress(interval);
+        try (var _ =
+            new ProgressPrinter(
+                () -> progress.formatLine(instance.getMetrics(), System.currentTimeMillis()))) {
+          instance.waitForTermination().join();
+        }
       }
     }
     return ExitCodes.SUCCESS;

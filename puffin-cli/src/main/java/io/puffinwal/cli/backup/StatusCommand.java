@@ -48,7 +48,10 @@ final class StatusCommand implements Callable<Integer>, ReadOnlyCommand {
   public Integer call() throws IOException {
     try (ObjectStore store = storeOptions.openStore()) {
       Backup backup = storeOptions.openBackup(store);
-      Backup.StoredSize size = backup.measureSize();
+      Backup.StoredSize size;
+      try (var _ = new ProgressPrinter(() -> "Listing the backup's objects")) {
+        size = backup.measureSize();
+      }
       BackupStatus status = backup.readStatus();
       Instant watermark = status.watermark();
       var result =
