@@ -22,7 +22,15 @@ import org.slf4j.LoggerFactory;
  */
 final class HoldCap {
   private static final Logger LOGGER = LoggerFactory.getLogger(HoldCap.class);
-  private static final Duration SCAN_DELAY = Duration.ofMillis(200);
+  private static final Duration MIN_SCAN_DELAY = Duration.ofMillis(200);
+
+  /**
+   * Without a cap, no expiry waits for a scan. Each segment costs a quorum read, and a consumer that
+   * keeps up holds every recently truncated one; see journal/reader-bursts.md.
+   */
+  private static final Duration UNCAPPED_SCAN_DELAY_PER_SEGMENT = Duration.ofMillis(5);
+
+  private static final Duration MAX_SCAN_DELAY = Duration.ofSeconds(5);
 
   /** An expiry that waits longer for the metadata store needs another exact scan. */
   private static final Duration MAX_RESULT_AGE = Duration.ofSeconds(2);
@@ -90,12 +98,20 @@ final class HoldCap {
       context
           .loop()
           .schedule(
-              SCAN_DELAY.toNanos(),
+              computeScanDelayNanos(),
               () ->
                   new HeldSpaceScan(
                           context, segmentsById, MeasurementPrecision.ROUNDED, this::handleTotals)
                       .start());
     }
+  }
+
+  private long computeScanDelayNanos() {
+    long segmentCount = maxShare.getAsDouble() > 0 ? 0 : segmentsById.size();
+    return Math.clamp(
+        segmentCount * UNCAPPED_SCAN_DELAY_PER_SEGMENT.toNanos(),
+        MIN_SCAN_DELAY.toNanos(),
+        MAX_SCAN_DELAY.toNanos());
   }
 
   private void handleTotals(Map<List<Long>, HeldSpace> totals) {

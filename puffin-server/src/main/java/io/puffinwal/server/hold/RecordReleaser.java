@@ -61,6 +61,12 @@ public final class RecordReleaser {
    */
   private static final int MAX_ROUND_SEGMENT_COUNT = 256;
 
+  /** A consumer of many logs commits about once per second, so more frequent turns find nothing. */
+  private static final Duration MIN_TURN_PERIOD = Duration.ofSeconds(1);
+
+  /** This many held segments have a turn in every interval. */
+  private static final int MIN_TURN_COUNT = 32;
+
   private final NodeContext context;
   private final CursorService cursors;
   private final SequencedSet<Replica> truncatedSegments = new LinkedHashSet<>();
@@ -139,7 +145,8 @@ public final class RecordReleaser {
         .executeInGroup(
             SchedulingGroup.TAIL,
             () -> {
-              startBatch(heldSegments, maxCount, retryZoneIndex);
+              long turnCount = heldSegments.size() * computeIntervalNanos() / MIN_TURN_PERIOD.toNanos();
+              startBatch(heldSegments, Math.clamp(turnCount, MIN_TURN_COUNT, maxCount), retryZoneIndex);
               isRoundScheduled = false;
               scheduleRounds();
             });
