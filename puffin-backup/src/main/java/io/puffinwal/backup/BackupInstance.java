@@ -105,7 +105,10 @@ public final class BackupInstance implements AutoCloseable {
       throws IOException {
     Timeline timeline = TimelineOpener.openTimeline(client, clusterId, store, settings);
     ConsumerOptions options =
-        ConsumerOptions.DEFAULT.withLogChanges(settings.interval()).withPeriodicDelivery().withCapExemption();
+        ConsumerOptions.DEFAULT
+            .withLogChanges(settings.interval())
+            .withPeriodicDelivery()
+            .withCapExemption();
     ConsumerGroup logs =
         ConsumerGroup.createBuilder(
                 client, TimelineOpener.getLogConsumerName(timeline), timeline.logPrefix())

@@ -81,7 +81,8 @@ final class RestorePlanner {
   /** A restore that ends before a gap loses the later records, so the caller must name its time. */
   private static void checkNoGap(List<ShardReader> shards, TimeRange range) throws IOException {
     List<String> missingKeys =
-        ShardReader.queryAll(shards, view -> view.getCatalog().findMissingKey(view.getShard())).stream()
+        ShardReader.queryAll(shards, view -> view.getCatalog().findMissingKey(view.getShard()))
+            .stream()
             .flatMap(Optional::stream)
             .toList();
     if (!missingKeys.isEmpty()) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.puffinwal.backup.compact.Compactor;
 import io.puffinwal.backup.format.Shard;
 import io.puffinwal.backup.format.Timeline;
+import io.puffinwal.backup.store.ObjectStore;
 import io.puffinwal.backup.upload.ShardUploader;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.EventConsumer;
@@ -19,13 +20,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import io.puffinwal.backup.store.ObjectStore;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -239,8 +239,8 @@ class BackupInstanceTest {
     return startInstance(store, logPrefix, timeline);
   }
 
-  private BackupInstance startInstance(ObjectStore target, String logPrefix, @Nullable Integer timeline)
-      throws IOException {
+  private BackupInstance startInstance(
+      ObjectStore target, String logPrefix, @Nullable Integer timeline) throws IOException {
     var settings =
         new BackupSettings(
             logPrefix,

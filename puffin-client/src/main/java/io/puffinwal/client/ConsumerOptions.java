@@ -12,12 +12,16 @@ import java.time.Duration;
  * @param hasPeriodicDelivery see {@link #withPeriodicDelivery}
  */
 public record ConsumerOptions(
-    Duration changeInterval, boolean hasPeriodicDelivery, boolean includesInternalLogs, boolean isExemptFromCap) {
+    Duration changeInterval,
+    boolean hasPeriodicDelivery,
+    boolean includesInternalLogs,
+    boolean isExemptFromCap) {
   private static final Duration MIN_CHANGE_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_CHANGE_INTERVAL = Duration.ofDays(1);
 
   /** Records only, as a {@link LogConsumer} receives them. */
-  public static final ConsumerOptions DEFAULT = new ConsumerOptions(Duration.ZERO, false, false, false);
+  public static final ConsumerOptions DEFAULT =
+      new ConsumerOptions(Duration.ZERO, false, false, false);
 
   /** Throws {@link IllegalArgumentException} for an invalid {@code changeInterval}. */
   public ConsumerOptions {
@@ -37,7 +41,8 @@ public record ConsumerOptions(
    */
   public ConsumerOptions withLogChanges(Duration interval) {
     checkInterval(interval);
-    return new ConsumerOptions(interval, hasPeriodicDelivery, includesInternalLogs, isExemptFromCap);
+    return new ConsumerOptions(
+        interval, hasPeriodicDelivery, includesInternalLogs, isExemptFromCap);
   }
 
   /**

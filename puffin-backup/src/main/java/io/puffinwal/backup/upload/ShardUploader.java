@@ -1,13 +1,13 @@
 package io.puffinwal.backup.upload;
 
 import io.puffinwal.backup.format.Manifest;
-import io.puffinwal.backup.store.DamagedObjectException;
 import io.puffinwal.backup.format.RunId;
 import io.puffinwal.backup.format.Shard;
 import io.puffinwal.backup.format.Timeline;
 import io.puffinwal.backup.format.UploadSummary;
 import io.puffinwal.backup.read.ManifestCache;
 import io.puffinwal.backup.read.ShardReader;
+import io.puffinwal.backup.store.DamagedObjectException;
 import io.puffinwal.client.ConsumerDescription;
 import io.puffinwal.client.ConsumerEvent;
 import io.puffinwal.client.LogChange;

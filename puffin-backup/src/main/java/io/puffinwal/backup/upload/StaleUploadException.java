@@ -2,7 +2,8 @@ package io.puffinwal.backup.upload;
 
 /**
  * The chain may lack what an uploader has written, because another one had used and compacted those
- * numbers during its pause, or because the store has lost it. It must start again at the committed cursors.
+ * numbers during its pause, or because the store has lost it. It must start again at the committed
+ * cursors.
  */
 public final class StaleUploadException extends Exception {
   private static final long serialVersionUID = 1;

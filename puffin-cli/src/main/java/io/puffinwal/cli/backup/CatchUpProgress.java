@@ -29,6 +29,8 @@ final class CatchUpProgress {
             isBehind ? "Catching up" : "Caught up",
             metrics.shardCount(),
             Units.formatByteSize(metrics.payloadBytes()),
-            metrics.watermarkMillis() == 0 ? "none" : Instant.ofEpochMilli(metrics.watermarkMillis()));
+            metrics.watermarkMillis() == 0
+                ? "none"
+                : Instant.ofEpochMilli(metrics.watermarkMillis()));
   }
 }

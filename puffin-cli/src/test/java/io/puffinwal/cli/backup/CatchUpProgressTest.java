@@ -23,6 +23,7 @@ class CatchUpProgressTest {
   }
 
   private String formatLine(int shardCount, long watermarkMillis) {
-    return progress.formatLine(new BackupMetrics(shardCount, watermarkMillis, 1, 1, 0, 0), NOW_MILLIS);
+    return progress.formatLine(
+        new BackupMetrics(shardCount, watermarkMillis, 1, 1, 0, 0), NOW_MILLIS);
   }
 }

@@ -25,8 +25,8 @@ final class HoldCap {
   private static final Duration MIN_SCAN_DELAY = Duration.ofMillis(200);
 
   /**
-   * Without a cap, no expiry waits for a scan. Each segment costs a quorum read, and a consumer that
-   * keeps up holds every recently truncated one; see journal/reader-bursts.md.
+   * Without a cap, no expiry waits for a scan. Each segment costs a quorum read, and a consumer
+   * that keeps up holds every recently truncated one; see journal/reader-bursts.md.
    */
   private static final Duration UNCAPPED_SCAN_DELAY_PER_SEGMENT = Duration.ofMillis(5);
 

@@ -145,8 +145,10 @@ public final class RecordReleaser {
         .executeInGroup(
             SchedulingGroup.TAIL,
             () -> {
-              long turnCount = heldSegments.size() * computeIntervalNanos() / MIN_TURN_PERIOD.toNanos();
-              startBatch(heldSegments, Math.clamp(turnCount, MIN_TURN_COUNT, maxCount), retryZoneIndex);
+              long turnCount =
+                  heldSegments.size() * computeIntervalNanos() / MIN_TURN_PERIOD.toNanos();
+              startBatch(
+                  heldSegments, Math.clamp(turnCount, MIN_TURN_COUNT, maxCount), retryZoneIndex);
               isRoundScheduled = false;
               scheduleRounds();
             });

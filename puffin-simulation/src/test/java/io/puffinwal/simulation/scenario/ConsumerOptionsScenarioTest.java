@@ -12,14 +12,14 @@ import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogChange;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
-import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.message.Records;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.SlotProgress;
+import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.Records;
 import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import java.time.Duration;
@@ -244,16 +244,20 @@ class ConsumerOptionsScenarioTest extends DirectClientScenario {
                 .and(
                     delivery ->
                         delivery.message() instanceof Records push
-                            && push.records().getSizeBytes() > 2 * RecordBatch.RECORD_HEADER_BYTES));
+                            && push.records().getSizeBytes()
+                                > 2 * RecordBatch.RECORD_HEADER_BYTES));
     SimulatedClient secondOwner = startClient();
     disconnect(secondOwner, readerZone);
-    LogWriter successor = waitForResult(connectClient(secondOwner.getProcess()).openWriter(LOG_NAME));
+    LogWriter successor =
+        waitForResult(connectClient(secondOwner.getProcess()).openWriter(LOG_NAME));
     assertThat(waitForResult(successor.appendRecord(new byte[] {2}))).isEqualTo(2);
     runMillis(2000);
     pushes.release();
     runMillis(2000);
 
-    assertThat(pollRecords(consumer)).extracting(LogRecord::payload).containsExactly(new byte[] {2});
+    assertThat(pollRecords(consumer))
+        .extracting(LogRecord::payload)
+        .containsExactly(new byte[] {2});
   }
 
   @RepeatedTest(REPETITION_COUNT)

@@ -92,7 +92,15 @@ final class ConsumerHandle
             : null;
     var context =
         new ConsumerContext(
-            cluster, reads, reader, dispatcher, consumer, registration, buffer, clock, options.hasPeriodicDelivery());
+            cluster,
+            reads,
+            reader,
+            dispatcher,
+            consumer,
+            registration,
+            buffer,
+            clock,
+            options.hasPeriodicDelivery());
     follower = new PrefixFollower(context, readScope);
     if (clock != null) {
       new ProgressTracker(context, clock, follower, readScope, options.changeInterval()).start();

@@ -91,8 +91,8 @@ final class FollowedLog {
   }
 
   /**
-   * With periodic delivery, delivers the records of {@code observation} and pushes no later ones.
-   * A tail that starts afterwards receives pushes until the next call.
+   * With periodic delivery, delivers the records of {@code observation} and pushes no later ones. A
+   * tail that starts afterwards receives pushes until the next call.
    */
   void requestRecords(Observation observation, long committedEndSequence) {
     if (tail != null && context.hasPeriodicDelivery()) {

@@ -140,7 +140,8 @@ final class ProgressMark {
                         view.entry(),
                         view.startSequence(),
                         view.endSequence(),
-                        clock.computeLatestMillis()), view.endSequence());
+                        clock.computeLatestMillis()),
+                    view.endSequence());
               });
     }
 
