@@ -180,7 +180,7 @@ class ConsumerOptionsScenarioTest extends DirectClientScenario {
       assertThat(listings.getCount() - previousCount).isLessThanOrEqualTo(listingsPerInterval / 4);
     }
 
-    assertThat((double) listings.getCount())
+    assertThat((long) listings.getCount())
         .isCloseTo(4 * listingsPerInterval, withinPercentage(10));
   }
 
