@@ -13,6 +13,7 @@ import io.puffinwal.backup.store.ObjectStore;
 import io.puffinwal.backup.store.ObjectStore.StoredObject;
 import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.PuffinClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -120,25 +121,45 @@ public final class Backup {
   }
 
   /**
-   * Returns the sequence of the log's first stored record from {@code time} on, or else its end.
+   * Returns the sequence of the log's first record in the store, or else its end.
    *
    * @throws BackupException if the backup has no such log
+   */
+  public long findFirstSequence(String logName) throws IOException {
+    return openShard(logName)
+        .runQuery(view -> view.getFirstSequence(logName, readTail(view, logName)));
+  }
+
+  /**
+   * Returns the sequence of the log's first record from {@code time} on, or else its end.
+   *
+   * @throws BackupException if the backup has no such log, or lacks records that may match
    */
   public long findSequence(String logName, Instant time) throws IOException {
     return openShard(logName)
         .runQuery(
             view -> {
               LogTail tail = readTail(view, logName);
-              return Math.clamp(
-                  view.findSequenceAfter(logName, time.toEpochMilli() - 1),
-                  view.getFirstSequence(logName, tail),
-                  tail.getEndSequence());
+              long firstSequence = view.getFirstSequence(logName, tail);
+              long sequence =
+                  Math.clamp(
+                      view.findSequenceAfter(logName, time.toEpochMilli() - 1),
+                      firstSequence,
+                      tail.getEndSequence());
+              // No record that the store lacks is dated after the earliest time.
+              Instant earliestTime = Instant.ofEpochMilli(view.getEarliestMillis());
+              if (firstSequence > 0 && sequence == firstSequence && !time.isAfter(earliestTime)) {
+                throw new BackupException(
+                    "The backup lacks the log's first records, which may match too: log=%s time=%s firstSequence=%d earliestTime=%s. Read from that sequence, or from a later time."
+                        .formatted(logName, time, firstSequence, earliestTime));
+              }
+              return sequence;
             });
   }
 
   /** Like {@link #iterateRecords(String, long)}, from the log's first record in the store. */
   public Iterator<LogRecord> iterateRecords(String logName) throws IOException {
-    return iterateRecords(logName, findSequence(logName, Instant.EPOCH));
+    return iterateRecords(logName, findFirstSequence(logName));
   }
 
   /**
@@ -206,6 +227,20 @@ public final class Backup {
    */
   public RestorePoint planRestore(@Nullable Instant time, String logPrefix) throws IOException {
     return RestorePlanner.planRestore(openShards(cache), time, logPrefix);
+  }
+
+  /**
+   * Refuses the cluster that this timeline copies. A restore would fence its running writers.
+   *
+   * @throws BackupException if the cluster of {@code client} has this timeline's consumer
+   */
+  public void checkRestoreTarget(PuffinClient client) {
+    String consumerName = TimelineOpener.getLogConsumerName(timeline);
+    if (client.listConsumers().join().stream().anyMatch(next -> next.name().equals(consumerName))) {
+      throw new BackupException(
+          "The cluster is the source of this backup, and a restore would fence its writers: consumer=%s. Restore into another cluster, or first drop the backup's consumers. Nothing was changed."
+              .formatted(consumerName));
+    }
   }
 
   boolean hasUploads() throws IOException {

@@ -203,6 +203,22 @@ class DataLossRulesTest extends ShardFixture {
   }
 
   @Test
+  void searchByTimeFailsIfAnExpiredRecordMayMatch() throws Exception {
+    for (LogRecord record : createRecords(0, 3 * LONG_RUN_LENGTH)) {
+      uploader.uploadEvents(createEvents(record, record.sequence() / 2));
+    }
+    compactShard(new Expiry(getTimestampMillis(2 * LONG_RUN_LENGTH), 0));
+    Backup backup = Backup.open(store);
+
+    assertThatThrownBy(
+            () -> backup.findSequence(LOG_NAME, Instant.ofEpochMilli(getTimestampMillis(6))))
+        .isInstanceOf(BackupException.class)
+        .hasMessageContaining("firstSequence=7");
+    assertThat(backup.findSequence(LOG_NAME, Instant.ofEpochMilli(getTimestampMillis(8))))
+        .isEqualTo(8);
+  }
+
+  @Test
   void retentionEndsNoBaseInsideALongRunThatAnotherCompactorMayPublish() throws Exception {
     uploadRecords(uploader, 0, LONG_RUN_LENGTH + SHORT_RUN_LENGTH);
     compactShard(Expiry.NEVER);

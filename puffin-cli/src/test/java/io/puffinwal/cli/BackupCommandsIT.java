@@ -30,6 +30,7 @@ class BackupCommandsIT extends CommandClusterFixture {
     runner.startCluster("");
     assertFailure("backup status" + STORE, "does not exist");
     Instant middleTime = writeBackup();
+    assertFailure("backup restore --yes" + STORE, "source of this backup");
     runner.stopCluster();
     Files.move(directory.resolve("cluster"), directory.resolve("lost-cluster"));
 

@@ -45,7 +45,7 @@ final class ReadCommand implements Callable<Integer>, ReadOnlyCommand {
   @Option(
       names = "--since",
       paramLabel = "TIME",
-      description = "Start at the first stored record at or after this time.")
+      description = "Start at the first record at or after this time.")
   private @Nullable Instant startTime;
 
   @Option(
@@ -76,7 +76,9 @@ final class ReadCommand implements Callable<Integer>, ReadOnlyCommand {
       long startSequence =
           requestedStartSequence != null
               ? requestedStartSequence
-              : backup.findSequence(name, startTime == null ? Instant.EPOCH : startTime);
+              : startTime == null
+                  ? backup.findFirstSequence(name)
+                  : backup.findSequence(name, startTime);
       Iterator<LogRecord> records = backup.iterateRecords(name, startSequence);
       boolean isEnded = startSequence >= endSequence;
       while (!isEnded && records.hasNext()) {

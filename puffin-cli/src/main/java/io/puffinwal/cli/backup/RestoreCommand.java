@@ -2,8 +2,10 @@ package io.puffinwal.cli.backup;
 
 import io.puffinwal.backup.Backup;
 import io.puffinwal.backup.RestorePoint;
+import io.puffinwal.backup.store.DamagedObjectException;
 import io.puffinwal.backup.store.ObjectStore;
 import io.puffinwal.cli.admin.ClusterRestoreAdmin;
+import io.puffinwal.client.PuffinClient;
 import io.puffinwal.console.ClientOptions;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ConfirmationOptions;
@@ -62,6 +64,9 @@ final class RestoreCommand implements Callable<Integer> {
         var admin = new ClusterRestoreAdmin(clientOptions)) {
       Backup backup = storeOptions.openBackup(store);
       RestorePoint point = planRestore(backup);
+      try (PuffinClient client = clientOptions.createClientBuilder().build()) {
+        backup.checkRestoreTarget(client);
+      }
       long recordCount =
           point.listLogs().stream().mapToLong(log -> log.endSequence() - log.firstSequence()).sum();
       String plan =
@@ -97,6 +102,10 @@ final class RestoreCommand implements Callable<Integer> {
                 .formatted(prefix, point.getTime()));
       }
       return point;
+    } catch (DamagedObjectException e) {
+      throw new CommandException(
+          e.getMessage()
+              + ". Replace it with a copy, or move it out of the store to restore an earlier time.");
     }
   }
 
