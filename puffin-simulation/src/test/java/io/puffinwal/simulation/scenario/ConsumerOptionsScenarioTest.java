@@ -180,8 +180,7 @@ class ConsumerOptionsScenarioTest extends DirectClientScenario {
       assertThat(listings.getCount() - previousCount).isLessThanOrEqualTo(listingsPerInterval / 4);
     }
 
-    assertThat((long) listings.getCount())
-        .isCloseTo(4 * listingsPerInterval, withinPercentage(10));
+    assertThat((long) listings.getCount()).isCloseTo(4 * listingsPerInterval, withinPercentage(10));
   }
 
   @RepeatedTest(REPETITION_COUNT)
