@@ -270,6 +270,16 @@ public interface PuffinClient extends AutoCloseable {
   }
 
   /**
+   * Returns a future that completes when this client starts to close: after {@link #close}, or by
+   * itself after an internal error. Its value is the exception with which operations then fail.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default CompletableFuture<PuffinException> waitForTermination() {
+    throw createUnsupportedException("waitForTermination");
+  }
+
+  /**
    * Closes all writers as {@link LogWriter#close} does, fails pending operations and streams, and
    * releases the connections and threads. Waits for that unless it is called on an I/O thread. If a
    * callback blocks an I/O thread for 10 s, it interrupts that thread and returns.

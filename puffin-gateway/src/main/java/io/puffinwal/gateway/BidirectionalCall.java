@@ -1,18 +1,14 @@
 package io.puffinwal.gateway;
 
-import com.google.protobuf.MessageLite;
 import io.grpc.stub.StreamObserver;
-import java.util.concurrent.Executor;
 
 /** A streaming call that receives one request at a time, when it asks for one. */
-abstract class BidirectionalCall<RequestT extends MessageLite, ResponseT>
-    extends StreamingCall<ResponseT> implements StreamObserver<RequestT> {
-  static final int MAX_REQUEST_BYTES = 4 << 20;
-
+abstract class BidirectionalCall<RequestT, ResponseT> extends StreamingCall<ResponseT>
+    implements StreamObserver<RequestT> {
   private boolean isAwaitingRequest;
 
-  BidirectionalCall(StreamObserver<ResponseT> observer, Executor executor) {
-    super(observer, executor);
+  BidirectionalCall(StreamObserver<ResponseT> observer) {
+    super(observer);
     responses.disableAutoRequest();
   }
 
@@ -34,11 +30,6 @@ abstract class BidirectionalCall<RequestT extends MessageLite, ResponseT>
     executeInput(
         () -> {
           isAwaitingRequest = false;
-          if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
-            throw new IllegalArgumentException(
-                "The request is too large: requestBytes=%d limit=%d"
-                    .formatted(request.getSerializedSize(), MAX_REQUEST_BYTES));
-          }
           handleRequest(request);
         });
   }
@@ -53,7 +44,7 @@ abstract class BidirectionalCall<RequestT extends MessageLite, ResponseT>
   public final void onError(Throwable cause) {}
 
   private void executeInput(Runnable handler) {
-    executeTask(
+    tracker.executeTask(
         () -> {
           if (!hasEnded()) {
             handler.run();

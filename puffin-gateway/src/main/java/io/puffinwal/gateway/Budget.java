@@ -2,7 +2,7 @@ package io.puffinwal.gateway;
 
 import java.util.concurrent.Semaphore;
 
-/** A quantity that all calls share. Thread-safe. */
+/** A count that all callers share. Thread-safe. */
 final class Budget {
   private final String limitName;
   private final int limit;
@@ -24,5 +24,9 @@ final class Budget {
 
   void releaseAmount(int amount) {
     permits.release(amount);
+  }
+
+  int getUsedAmount() {
+    return limit - permits.availablePermits();
   }
 }

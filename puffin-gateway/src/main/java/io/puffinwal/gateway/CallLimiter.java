@@ -1,21 +1,59 @@
 package io.puffinwal.gateway;
 
-import com.google.common.util.concurrent.MoreExecutors;
-import io.grpc.Context;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
-import io.grpc.StatusRuntimeException;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
+import io.puffinwal.gateway.v1.GatewayGrpc;
+import java.io.InputStream;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Refuses a call while too many of its kind are open. Streams do not delay unary calls. */
+/**
+ * Refuses a call while too many of its kind are running, and connects the others to their {@link
+ * CallTracker}. A cancelled call counts until its operations have ended. Thread-safe.
+ */
 final class CallLimiter implements ServerInterceptor {
-  private final Budget unaryBudget = new Budget("maxUnaryCallCount", 16_384);
-  private final Budget streamBudget;
+  static final int MAX_UNARY_CALL_COUNT = 16_384;
 
-  CallLimiter(int maxStreamCount) {
-    streamBudget = new Budget("maxStreamCount", maxStreamCount);
+  /**
+   * Defers parsing until after the interceptor, because gRPC would answer a failure with UNKNOWN.
+   */
+  static final MethodDescriptor.Marshaller<InputStream> UNPARSED =
+      new MethodDescriptor.Marshaller<>() {
+        @Override
+        public InputStream stream(InputStream message) {
+          return message;
+        }
+
+        @Override
+        public InputStream parse(InputStream message) {
+          return message;
+        }
+      };
+
+  final Budget unaryBudget = new Budget("maxUnaryCallCount", MAX_UNARY_CALL_COUNT);
+  final Budget streamBudget;
+  final Budget consumerBudget;
+
+  private final Set<CallTracker> trackers = ConcurrentHashMap.newKeySet();
+
+  CallLimiter(GatewayLimits limits) {
+    streamBudget = new Budget("maxStreamCount", limits.maxStreamCount());
+    consumerBudget = new Budget("maxConsumerCount", limits.maxConsumerCount());
+  }
+
+  ServerServiceDefinition limitService(ServerServiceDefinition service) {
+    return ServerInterceptors.intercept(
+        ServerInterceptors.useMarshalledMessages(service, UNPARSED), this);
+  }
+
+  Set<CallTracker> listRunningCalls() {
+    return Set.copyOf(trackers);
   }
 
   @Override
@@ -23,17 +61,32 @@ final class CallLimiter implements ServerInterceptor {
       ServerCall<RequestT, ResponseT> call,
       Metadata headers,
       ServerCallHandler<RequestT, ResponseT> next) {
-    Budget budget =
-        call.getMethodDescriptor().getType() == MethodType.UNARY ? unaryBudget : streamBudget;
+    CallTracker tracker = CallTracker.getCurrentTracker();
+    var trackedCall = new TrackedCall<>(call, tracker);
+    Budget budget = selectBudget(call.getMethodDescriptor());
     try {
       budget.acquireAmount(1);
     } catch (Failures.LimitException e) {
-      StatusRuntimeException status = Failures.encodeStatus(e);
-      call.close(status.getStatus(), status.getTrailers());
+      trackedCall.failCall(e);
       return new ServerCall.Listener<>() {};
     }
-    // gRPC cancels a call's context when the call ends in any way.
-    Context.current().addListener(_ -> budget.releaseAmount(1), MoreExecutors.directExecutor());
-    return next.startCall(call, headers);
+    tracker.setTransport(trackedCall);
+    trackers.add(tracker);
+    var _ =
+        tracker
+            .getTermination()
+            .thenRun(
+                () -> {
+                  trackers.remove(tracker);
+                  budget.releaseAmount(1);
+                });
+    return trackedCall.startHandler(next, headers);
+  }
+
+  private Budget selectBudget(MethodDescriptor<?, ?> method) {
+    if (method.getFullMethodName().equals(GatewayGrpc.getConsumeMethod().getFullMethodName())) {
+      return consumerBudget;
+    }
+    return method.getType() == MethodType.UNARY ? unaryBudget : streamBudget;
   }
 }

@@ -8,21 +8,20 @@ import io.grpc.ServerCredentials;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.TlsServerCredentials;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Set;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import javax.net.ssl.TrustManager;
 
 /**
- * Mutual TLS towards callers. A caller needs a certificate from one of the authorities, with one of
- * {@code allowedPrincipals}. The files are PEM.
+ * Mutual TLS towards callers. A caller needs a certificate that {@code trustManager} accepts, with
+ * one of {@code allowedPrincipals}.
  */
 public record CallerAccess(
-    Path certificateFile,
-    Path privateKeyFile,
-    Path authorityFile,
+    KeyManager keyManager,
+    TrustManager trustManager,
     Set<String> allowedPrincipals,
     PrincipalReader principalReader)
     implements ServerInterceptor {
@@ -37,10 +36,10 @@ public record CallerAccess(
     allowedPrincipals = Set.copyOf(allowedPrincipals);
   }
 
-  ServerCredentials loadCredentials() throws IOException {
+  ServerCredentials createCredentials() {
     return TlsServerCredentials.newBuilder()
-        .keyManager(certificateFile.toFile(), privateKeyFile.toFile())
-        .trustManager(authorityFile.toFile())
+        .keyManager(keyManager)
+        .trustManager(trustManager)
         .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
         .build();
   }

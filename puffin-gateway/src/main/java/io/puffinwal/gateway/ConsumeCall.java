@@ -16,12 +16,9 @@ import io.puffinwal.gateway.v1.OpenConsumer;
 import io.puffinwal.gateway.v1.ProcessedRecord;
 import io.puffinwal.gateway.v1.SlotAssignment;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +29,14 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
   /** No request is read while the pending commits have this many cursors. */
   private static final int MAX_PENDING_CURSOR_COUNT = 65_536;
 
+  /** An estimate of the client's memory for one such cursor. */
+  private static final long CURSOR_BYTES = 512;
+
   private final PuffinClient client;
 
   /** The part of the consumer's last poll that did not fit in a response. */
-  private final Queue<ConsumerEvent> events = new ArrayDeque<>();
+  private final MessageQueue<ConsumerEvent> events =
+      new MessageQueue<>(event -> event.getPage().getRecordsCount());
 
   private @Nullable ConsumerInstance instance;
   private boolean hasRequestedOpen;
@@ -46,8 +47,8 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
   /** The open, the commits and the close that are running. */
   private int pendingOperationCount;
 
-  ConsumeCall(StreamObserver<ConsumeResponse> observer, Executor executor, PuffinClient client) {
-    super(observer, executor);
+  ConsumeCall(StreamObserver<ConsumeResponse> observer, PuffinClient client) {
+    super(observer);
     this.client = client;
   }
 
@@ -79,7 +80,13 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
   }
 
   @Override
+  public long getHeldBytes() {
+    return events.getHeldBytes() + pendingCursorCount * CURSOR_BYTES;
+  }
+
+  @Override
   void releaseResources() {
+    events.clearMessages();
     closeConsumer();
   }
 
@@ -89,7 +96,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
     }
     hasRequestedOpen = true;
     pendingOperationCount++;
-    runOperation(
+    tracker.runOperation(
         () -> ConsumerInstance.openInstance(client, open),
         (opened, failure) -> {
           pendingOperationCount--;
@@ -111,7 +118,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
       return;
     }
     isPollPending = true;
-    runOperation(
+    tracker.runOperation(
         () -> consumer.poller().apply(maxWait),
         (polledEvents, failure) -> {
           isPollPending = false;
@@ -129,7 +136,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
     int cursorCount = Math.max(1, commit.getLastRecordsCount());
     pendingCursorCount += cursorCount;
     pendingOperationCount++;
-    runOperation(
+    tracker.runOperation(
         () -> consumer.committer().apply(decodePages(commit)),
         (_, failure) -> {
           pendingCursorCount -= cursorCount;
@@ -144,7 +151,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
     instance = null;
     if (consumer != null) {
       pendingOperationCount++;
-      runOperation(
+      tracker.runOperation(
           () -> CompletableFuture.runAsync(consumer.closer(), Thread::startVirtualThread),
           (_, _) -> {
             pendingOperationCount--;
@@ -165,11 +172,11 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
     switch (event) {
       case LogPage(String logName, List<LogRecord> records) ->
           Pages.encodePages(logName, records)
-              .forEach(page -> events.add(message.setPage(page).build()));
+              .forEach(page -> events.addMessage(message.setPage(page).build()));
       case SlotAssigned(int slot, long token) ->
-          events.add(message.setSlotAssigned(encodeAssignment(slot, token)).build());
+          events.addMessage(message.setSlotAssigned(encodeAssignment(slot, token)).build());
       case SlotRevoked(int slot, long token) ->
-          events.add(message.setSlotRevoked(encodeAssignment(slot, token)).build());
+          events.addMessage(message.setSlotRevoked(encodeAssignment(slot, token)).build());
       case LogChange _, SlotProgress _ ->
           throw new IllegalStateException("No option has requested this event: event=" + event);
     }
@@ -179,7 +186,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
     ConsumeResponse.Builder response = createResponse(requestId, null);
     int responseBytes = 0;
     while (responseBytes < TARGET_RESPONSE_BYTES && !events.isEmpty()) {
-      ConsumerEvent event = events.remove();
+      ConsumerEvent event = events.removeMessage();
       response.addEvents(event);
       responseBytes += event.getSerializedSize();
     }

@@ -1,22 +1,64 @@
 package io.puffinwal.gateway;
 
+import io.puffinwal.client.PuffinClientBuilder;
+
 /**
  * The limits that all callers of one gateway share.
  *
- * @param maxStreamCount the open {@code Write}, {@code ReadRecords} and {@code Consume} calls
+ * @param maxStreamCount the streaming calls, except for {@code Consume}
+ * @param maxConsumerCount the {@code Consume} calls
  * @param maxWriterCount the writers that are open or being opened
- * @param maxQueuedBytes the cost of the appends that wait until the client accepts them
+ * @param maxMemoryBytes the pending appends, the partial requests and the unsent responses
  */
-public record GatewayLimits(int maxStreamCount, int maxWriterCount, int maxQueuedBytes) {
+public record GatewayLimits(
+    int maxConnectionCount,
+    int maxStreamCount,
+    int maxConsumerCount,
+    int maxWriterCount,
+    long maxMemoryBytes) {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** A page has at most a quarter of this size, or one batch. */
+  private static final int READ_AHEAD_BYTES = 1 << 20;
+
+  /** The client buffers up to this much for a consumer, which the gateway cannot observe. */
+  private static final long CONSUMER_BYTES = 32L * READ_AHEAD_BYTES;
+
+  /** An estimate for an idle writer, in the client and the gateway together. */
+  private static final long WRITER_BYTES = 4 << 10;
+
+  /**
+   * The consumers, the writers and {@code maxMemoryBytes} get at most a quarter of the heap each.
+   */
   public static final GatewayLimits DEFAULTS =
       new GatewayLimits(
-          1024, 100_000, (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8));
+          1024,
+          1024,
+          Math.clamp(HEAP_BYTES / 4 / CONSUMER_BYTES, 1, 1024),
+          Math.clamp(HEAP_BYTES / 4 / WRITER_BYTES, 1, 100_000),
+          Math.min(HEAP_BYTES / 4, 1 << 30));
 
   public GatewayLimits {
-    if (maxStreamCount < 1 || maxWriterCount < 1 || maxQueuedBytes < 1) {
-      throw new IllegalArgumentException(
-          "Limits must be positive: maxStreamCount=%d maxWriterCount=%d maxQueuedBytes=%d"
-              .formatted(maxStreamCount, maxWriterCount, maxQueuedBytes));
+    checkPositive("maxConnectionCount", maxConnectionCount);
+    checkPositive("maxStreamCount", maxStreamCount);
+    checkPositive("maxConsumerCount", maxConsumerCount);
+    checkPositive("maxWriterCount", maxWriterCount);
+    checkPositive("maxMemoryBytes", maxMemoryBytes);
+  }
+
+  /**
+   * Applies the settings that a gateway's client needs. Its limit on pending appends would make one
+   * caller wait for another, so each of its 4 I/O threads gets twice {@code maxMemoryBytes}.
+   */
+  public PuffinClientBuilder configureClient(PuffinClientBuilder builder) {
+    return builder
+        .setReadAheadBytes(READ_AHEAD_BYTES)
+        .setMaxPendingBytes(Math.clamp(maxMemoryBytes, 1 << 20, 1L << 56) * 8);
+  }
+
+  private static void checkPositive(String name, long value) {
+    if (value < 1) {
+      throw new IllegalArgumentException("%s must be positive: value=%d".formatted(name, value));
     }
   }
 }

@@ -2,21 +2,27 @@ package io.puffinwal.gateway;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.grpc.Codec;
+import io.grpc.DecompressorRegistry;
 import io.grpc.InsecureServerCredentials;
+import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCredentials;
-import io.grpc.ServerInterceptors;
+import io.grpc.ServerStreamTracer;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerDomainSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.UnavailableException;
 import io.puffinwal.gateway.v1.GatewayGrpc;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -27,16 +33,16 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.concurrent.ForkJoinPool;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A running gateway. Every caller acts with the rights of its client. Thread-safe. */
 public final class GatewayServer implements AutoCloseable {
-  /** gRPC resets a stream beyond this size without a reason, so the calls' own limit is lower. */
-  private static final int MAX_MESSAGE_BYTES = 4 * BidirectionalCall.MAX_REQUEST_BYTES;
-
   /** It warns with a stack trace whenever a caller cancels a stream that has unsent data. */
   private static final Logger HANDLER_LOG =
       Logger.getLogger(NettyServerBuilder.class.getPackageName() + ".NettyServerHandler");
@@ -48,22 +54,28 @@ public final class GatewayServer implements AutoCloseable {
   /** A connection whose peer has vanished is closed after twice this time. */
   private static final int KEEPALIVE_SECONDS = 20;
 
+  private static final int DRAIN_TIMEOUT_SECONDS = 10;
+
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
 
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(THREAD_COUNT, NioIoHandler.newFactory());
 
-  // It is never shut down, because the client can report outcomes later. Its idle threads exit.
-  private final ForkJoinPool executor =
-      new ForkJoinPool(THREAD_COUNT, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
-
+  private final HealthStatusManager health = new HealthStatusManager();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final PuffinClient client;
+  private final Budget connectionBudget;
+  private final Budget writerBudget;
+  private final MemoryBudget memory;
+  private final CallLimiter limiter;
   private final Server server;
 
   /**
    * Starts to listen. The caller closes {@code client} after the server.
    *
-   * @param client has no callback executor
+   * @param client has the settings of {@link GatewayLimits#configureClient}, and no callback
+   *     executor
    * @param address a resolved {@link InetSocketAddress} or a {@link UnixDomainSocketAddress}
    * @param access null for plaintext
    * @throws IllegalArgumentException if {@code access} is null and other hosts could connect
@@ -74,20 +86,20 @@ public final class GatewayServer implements AutoCloseable {
       @Nullable CallerAccess access,
       GatewayLimits limits)
       throws IOException {
+    this.client = client;
+    connectionBudget = new Budget("maxConnectionCount", limits.maxConnectionCount());
+    writerBudget = new Budget("maxWriterCount", limits.maxWriterCount());
+    memory = new MemoryBudget(limits.maxMemoryBytes());
+    limiter = new CallLimiter(limits);
+    health.setStatus(GatewayGrpc.SERVICE_NAME, ServingStatus.SERVING);
     try {
       NettyServerBuilder builder = createBuilder(address, access);
-      var health = new HealthStatusManager();
-      health.setStatus(GatewayGrpc.SERVICE_NAME, ServingStatus.SERVING);
-      server =
-          builder
-              .addService(
-                  ServerInterceptors.intercept(
-                      new GatewayService(client, executor, limits),
-                      new CallLimiter(limits.maxStreamCount())))
-              .addService(health.getHealthService())
-              .addService(ProtoReflectionServiceV1.newInstance())
-              .build()
-              .start();
+      Stream.of(
+              new GatewayService(client, writerBudget),
+              health.getHealthService(),
+              ProtoReflectionServiceV1.newInstance())
+          .forEach(service -> builder.addService(limiter.limitService(service.bindService())));
+      server = builder.build().start();
     } catch (IOException | RuntimeException e) {
       stopEventLoops();
       throw e;
@@ -99,15 +111,51 @@ public final class GatewayServer implements AutoCloseable {
     return server.getListenSockets().getFirst();
   }
 
-  public void waitForTermination() throws InterruptedException {
-    server.awaitTermination();
+  public GatewayMetrics getMetrics() {
+    return new GatewayMetrics(
+        connectionBudget.getUsedAmount(),
+        limiter.streamBudget.getUsedAmount(),
+        limiter.consumerBudget.getUsedAmount(),
+        writerBudget.getUsedAmount(),
+        memory.getUsedBytes(),
+        memory.getEvictionCount());
   }
 
-  /** Ends all calls, which closes their writers and consumers. */
+  /**
+   * Waits for the end of {@link #close}.
+   *
+   * @throws PuffinException if the client stops first, after which the gateway can serve nothing
+   */
+  public void waitForTermination() {
+    if (CompletableFuture.anyOf(termination, client.waitForTermination()).join()
+        instanceof PuffinException cause) {
+      throw cause;
+    }
+  }
+
+  /**
+   * Refuses new calls and appends, and ends the running calls with UNAVAILABLE. It waits up to 10 s
+   * for the outcomes of the accepted appends and commits, and for consumers to leave their groups.
+   */
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (termination.isDone()) {
+      return;
+    }
+    health.enterTerminalState();
+    server.shutdown();
+    var cause = new UnavailableException("The gateway is stopping");
+    List<CompletableFuture<Void>> callEnds = new ArrayList<>();
+    for (CallTracker tracker : limiter.listRunningCalls()) {
+      tracker.executeTask(() -> tracker.drainCall(cause));
+      callEnds.add(tracker.getTermination());
+    }
+    CompletableFuture.allOf(callEnds.toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, DRAIN_TIMEOUT_SECONDS, SECONDS)
+        .join();
     server.shutdownNow();
     stopEventLoops();
+    termination.complete(null);
   }
 
   private void stopEventLoops() {
@@ -120,25 +168,45 @@ public final class GatewayServer implements AutoCloseable {
       checkPlaintextAddress(address);
     }
     ServerCredentials credentials =
-        access == null ? InsecureServerCredentials.create() : access.loadCredentials();
+        access == null ? InsecureServerCredentials.create() : access.createCredentials();
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address, credentials)
-            .channelType(NioServerSocketChannel.class)
+            .channelFactory(() -> createListener(address))
             .bossEventLoopGroup(eventLoops)
             .workerEventLoopGroup(eventLoops)
             .directExecutor()
-            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .addStreamTracerFactory(
+                new ServerStreamTracer.Factory() {
+                  @Override
+                  public CallTracker newServerStreamTracer(String methodName, Metadata headers) {
+                    return new CallTracker(memory);
+                  }
+                })
+            // CallTracker limits a request's bytes, which compression would multiply.
+            .maxInboundMessageSize(Integer.MAX_VALUE)
+            .decompressorRegistry(
+                DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
+            .flowControlWindow(CallTracker.RECEIVE_WINDOW_BYTES)
+            .maxConcurrentCallsPerConnection(2 * CallLimiter.MAX_UNARY_CALL_COUNT)
+            .handshakeTimeout(KEEPALIVE_SECONDS, SECONDS)
             .keepAliveTime(KEEPALIVE_SECONDS, SECONDS)
             .keepAliveTimeout(KEEPALIVE_SECONDS, SECONDS)
             .permitKeepAliveTime(5, SECONDS)
             .permitKeepAliveWithoutCalls(true);
     if (address instanceof UnixDomainSocketAddress socketAddress) {
       deleteStaleSocket(socketAddress);
-      builder
-          .channelType(NioServerDomainSocketChannel.class)
-          .withChildOption(ChannelOption.SO_KEEPALIVE, null);
+      builder.withChildOption(ChannelOption.SO_KEEPALIVE, null);
     }
     return access == null ? builder : builder.intercept(access);
+  }
+
+  private ServerChannel createListener(SocketAddress address) {
+    ServerChannel listener =
+        address instanceof UnixDomainSocketAddress
+            ? new NioServerDomainSocketChannel()
+            : new NioServerSocketChannel();
+    listener.pipeline().addFirst(new ConnectionAcceptor(connectionBudget));
+    return listener;
   }
 
   static void checkPlaintextAddress(SocketAddress address) {

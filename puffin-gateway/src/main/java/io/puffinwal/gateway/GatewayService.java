@@ -18,37 +18,32 @@ import io.puffinwal.gateway.v1.ResolveAppendResponse.Outcome;
 import io.puffinwal.gateway.v1.WriteRequest;
 import io.puffinwal.gateway.v1.WriteResponse;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Starts each call. Its methods run on the transport's threads, and never block. */
 final class GatewayService extends GatewayGrpc.GatewayImplBase {
   private final PuffinClient client;
-  private final Executor executor;
   private final Budget writerBudget;
-  private final Budget queueBudget;
 
-  GatewayService(PuffinClient client, Executor executor, GatewayLimits limits) {
+  GatewayService(PuffinClient client, Budget writerBudget) {
     this.client = client;
-    this.executor = executor;
-    writerBudget = new Budget("maxWriterCount", limits.maxWriterCount());
-    queueBudget = new Budget("maxQueuedBytes", limits.maxQueuedBytes());
+    this.writerBudget = writerBudget;
   }
 
   @Override
   public StreamObserver<WriteRequest> write(StreamObserver<WriteResponse> observer) {
-    return new WriteCall(observer, executor, client, writerBudget, queueBudget);
+    return new WriteCall(observer, client, writerBudget);
   }
 
   @Override
   public StreamObserver<ConsumeRequest> consume(StreamObserver<ConsumeResponse> observer) {
-    return new ConsumeCall(observer, executor, client);
+    return new ConsumeCall(observer, client);
   }
 
   @Override
   public void readRecords(ReadRecordsRequest request, StreamObserver<LogPage> observer) {
-    var call = new ReadCall(observer, executor, request.getLogName());
-    call.executeTask(
+    var call = new ReadCall(observer, request.getLogName());
+    call.tracker.executeTask(
         () -> {
           LogReader reader = client.openReader(request.getLogName());
           long start = request.getStartSequence();
@@ -102,16 +97,16 @@ final class GatewayService extends GatewayGrpc.GatewayImplBase {
       StreamObserver<T> observer, Supplier<CompletableFuture<T>> operation) {
     // With a handler, a response to a cancelled call is dropped without an exception.
     ((ServerCallStreamObserver<T>) observer).setOnCancelHandler(() -> {});
-    var _ =
-        Failures.startOperation(operation)
-            .whenComplete(
-                (response, failure) -> {
-                  if (failure == null) {
-                    observer.onNext(response);
-                    observer.onCompleted();
-                  } else {
-                    observer.onError(Failures.encodeStatus(failure));
-                  }
-                });
+    CallTracker tracker = CallTracker.getCurrentTracker();
+    tracker.runOperation(
+        operation,
+        (response, failure) -> {
+          if (failure == null) {
+            observer.onNext(response);
+            observer.onCompleted();
+          } else {
+            tracker.failCall(failure);
+          }
+        });
   }
 }

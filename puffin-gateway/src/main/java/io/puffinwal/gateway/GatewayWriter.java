@@ -13,11 +13,13 @@ import io.puffinwal.gateway.v1.WriterOpened;
 import io.puffinwal.gateway.v1.WriterProgress;
 import io.puffinwal.gateway.v1.WriterStop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +33,23 @@ final class GatewayWriter {
   static final int WINDOW_BYTES = 4 << 20;
   static final int RECORD_OVERHEAD_BYTES = 128;
 
+  /** An append without its message's unknown fields, which the cost would omit. */
+  private record Submission(long sequence, List<byte[]> payloads, int costBytes) {}
+
   private final long id;
   private final LogWriter writer;
-  private final StreamingCall<?> call;
-  private final Budget queueBudget;
+  private final CallTracker tracker;
   private final Consumer<GatewayWriter> onChange;
+  private final LongConsumer onHeldBytesChange;
 
   /** The appends that the client has not accepted yet. */
-  private final Queue<Append> queue = new ArrayDeque<>(0);
+  private final Queue<Submission> queue = new ArrayDeque<>(0);
 
   private int queuedBytes;
+
+  /** The cost of the accepted appends without an outcome, or 0 after the close. */
+  private long submittedBytes;
+
   private long nextSequence;
   private long committedEndSequence;
 
@@ -58,18 +67,18 @@ final class GatewayWriter {
   GatewayWriter(
       long id,
       LogWriter writer,
-      StreamingCall<?> call,
-      Budget queueBudget,
-      Consumer<GatewayWriter> onChange) {
+      CallTracker tracker,
+      Consumer<GatewayWriter> onChange,
+      LongConsumer onHeldBytesChange) {
     this.id = id;
     this.writer = writer;
-    this.call = call;
-    this.queueBudget = queueBudget;
+    this.tracker = tracker;
     this.onChange = onChange;
+    this.onHeldBytesChange = onHeldBytesChange;
     nextSequence = writer.getSettledEndSequence();
     committedEndSequence = nextSequence;
     rejectedStartSequence = nextSequence;
-    call.runOperation(writer::waitForTermination, this::handleTermination);
+    tracker.runOperation(writer::waitForTermination, this::handleTermination);
   }
 
   long getId() {
@@ -89,15 +98,33 @@ final class GatewayWriter {
                   writer.getName(), append.getSequence(), nextSequence, append.getPayloadsCount()));
     }
     nextSequence += append.getPayloadsCount();
-    if (stopCause == null && (!queue.isEmpty() || !submitAppend(append))) {
-      queueAppend(append);
+    Submission submission = copyAppend(append);
+    if (stopCause == null && (!queue.isEmpty() || !submitAppend(submission))) {
+      queueAppend(submission);
     }
   }
 
-  /** Stops without waiting for the pending appends. */
-  void closeWriter() {
-    rejectLaterAppends(new ClosedException("Writer is closed: log=" + writer.getName()));
+  long getHeldBytes() {
+    return queuedBytes + submittedBytes;
+  }
+
+  /** Rejects the queued and later appends, and closes once the accepted ones have an outcome. */
+  void stopSubmitting(Throwable cause) {
+    if (stopCause == null) {
+      rejectLaterAppends(cause);
+      tracker.runOperation(writer::waitForCommit, (_, _) -> writer.close());
+    }
+  }
+
+  /** Rejects the queued and later appends, and makes the accepted ones unknown. */
+  void abortWriter(Throwable cause) {
+    rejectLaterAppends(cause);
     writer.close();
+    releaseSubmittedBytes(submittedBytes);
+  }
+
+  void closeWriter() {
+    abortWriter(new ClosedException("Writer is closed: log=" + writer.getName()));
   }
 
   CompletableFuture<Void> deleteLog() {
@@ -135,13 +162,14 @@ final class GatewayWriter {
   }
 
   /** Returns false if {@code append} must be submitted again, by {@link #drainQueue}. */
-  private boolean submitAppend(Append append) {
-    List<byte[]> payloads = append.getPayloadsList().stream().map(ByteString::toByteArray).toList();
+  private boolean submitAppend(Submission append) {
+    List<byte[]> payloads = append.payloads();
+    int costBytes = append.costBytes();
     int recordCount = payloads.size();
     byte[] first = payloads.getFirst();
     AppendCallback callback =
         (sequence, failure) ->
-            call.executeTask(() -> handleOutcome(sequence + recordCount, failure));
+            tracker.executeTask(() -> handleOutcome(sequence + recordCount, costBytes, failure));
     long sequence;
     try {
       sequence =
@@ -151,7 +179,7 @@ final class GatewayWriter {
     } catch (BackpressureException e) {
       backpressure = e;
       onChange.accept(this);
-      call.runOperation(
+      tracker.runOperation(
           () ->
               recordCount == 1
                   ? writer.waitForCapacity(first.length)
@@ -165,29 +193,27 @@ final class GatewayWriter {
       stopSubmitting(e);
       return true;
     }
-    if (sequence != append.getSequence()) {
+    if (sequence != append.sequence()) {
       throw new IllegalStateException(
           "The writer assigned another sequence: log=%s sequence=%d expectedSequence=%d"
-              .formatted(writer.getName(), sequence, append.getSequence()));
+              .formatted(writer.getName(), sequence, append.sequence()));
     }
     pendingAppendCount++;
+    submittedBytes += costBytes;
+    onHeldBytesChange.accept(costBytes);
     return true;
   }
 
-  private void queueAppend(Append append) {
-    int costBytes = computeCostBytes(append);
-    try {
-      if (costBytes > WINDOW_BYTES - queuedBytes) {
-        throw new Failures.LimitException(
-            "The caller has exceeded the writer's window: log=%s windowBytes=%d"
-                .formatted(writer.getName(), WINDOW_BYTES));
-      }
-      queueBudget.acquireAmount(costBytes);
-    } catch (Failures.LimitException e) {
-      stopSubmitting(e);
+  private void queueAppend(Submission append) {
+    if (append.costBytes() > WINDOW_BYTES - queuedBytes) {
+      stopSubmitting(
+          new Failures.LimitException(
+              "The caller has exceeded the writer's window: log=%s windowBytes=%d"
+                  .formatted(writer.getName(), WINDOW_BYTES)));
       return;
     }
-    queuedBytes += costBytes;
+    queuedBytes += append.costBytes();
+    onHeldBytesChange.accept(append.costBytes());
     queue.add(append);
   }
 
@@ -196,14 +222,8 @@ final class GatewayWriter {
     onChange.accept(this);
     // A submission that stops the writer clears the queue.
     while (!queue.isEmpty() && submitAppend(queue.element()) && stopCause == null) {
-      releaseQueuedBytes(computeCostBytes(queue.remove()));
+      releaseQueuedBytes(queue.remove().costBytes());
     }
-  }
-
-  /** Closes the writer once the accepted appends have an outcome. */
-  private void stopSubmitting(Throwable cause) {
-    rejectLaterAppends(cause);
-    call.runOperation(writer::waitForCommit, (_, _) -> writer.close());
   }
 
   /** Rejects the queued appends too. */
@@ -217,11 +237,17 @@ final class GatewayWriter {
 
   private void releaseQueuedBytes(int byteCount) {
     queuedBytes -= byteCount;
-    queueBudget.releaseAmount(byteCount);
+    onHeldBytesChange.accept(-byteCount);
   }
 
-  private void handleOutcome(long endSequence, @Nullable PuffinException failure) {
+  private void releaseSubmittedBytes(long byteCount) {
+    submittedBytes -= byteCount;
+    onHeldBytesChange.accept(-byteCount);
+  }
+
+  private void handleOutcome(long endSequence, int costBytes, @Nullable PuffinException failure) {
     pendingAppendCount--;
+    releaseSubmittedBytes(Math.min(costBytes, submittedBytes));
     if (failure == null) {
       committedEndSequence = endSequence;
     }
@@ -237,9 +263,13 @@ final class GatewayWriter {
     onChange.accept(this);
   }
 
-  private static int computeCostBytes(Append append) {
-    return append.getPayloadsList().stream()
-        .mapToInt(payload -> payload.size() + RECORD_OVERHEAD_BYTES)
-        .sum();
+  private static Submission copyAppend(Append append) {
+    List<byte[]> payloads = new ArrayList<>(append.getPayloadsCount());
+    int costBytes = 0;
+    for (ByteString payload : append.getPayloadsList()) {
+      payloads.add(payload.toByteArray());
+      costBytes += payload.size() + RECORD_OVERHEAD_BYTES;
+    }
+    return new Submission(append.getSequence(), payloads, costBytes);
   }
 }

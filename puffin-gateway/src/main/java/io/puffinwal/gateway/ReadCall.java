@@ -3,31 +3,28 @@ package io.puffinwal.gateway;
 import io.grpc.stub.StreamObserver;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.gateway.v1.LogPage;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Flow;
 import org.jspecify.annotations.Nullable;
 
 /** One {@code ReadRecords} call. It asks for a page only when it has sent the previous one. */
 final class ReadCall extends StreamingCall<LogPage> implements Flow.Subscriber<List<LogRecord>> {
   private final String logName;
-  private final Queue<LogPage> pages = new ArrayDeque<>();
+  private final MessageQueue<LogPage> pages = new MessageQueue<>(LogPage::getRecordsCount);
   private Flow.@Nullable Subscription subscription;
   private boolean isAwaitingPage;
 
   /** Ends the call as the stream has ended, once {@link #pages} are sent. */
   private @Nullable Runnable endCall;
 
-  ReadCall(StreamObserver<LogPage> observer, Executor executor, String logName) {
-    super(observer, executor);
+  ReadCall(StreamObserver<LogPage> observer, String logName) {
+    super(observer);
     this.logName = logName;
   }
 
   @Override
   public void onSubscribe(Flow.Subscription newSubscription) {
-    executeTask(
+    tracker.executeTask(
         () -> {
           subscription = newSubscription;
           if (hasEnded()) {
@@ -39,17 +36,19 @@ final class ReadCall extends StreamingCall<LogPage> implements Flow.Subscriber<L
 
   @Override
   public void onNext(List<LogRecord> records) {
-    executeTask(
+    tracker.executeTask(
         () -> {
           isAwaitingPage = false;
-          pages.addAll(Pages.encodePages(logName, records));
-          advanceUnlessEnded();
+          if (!hasEnded()) {
+            Pages.encodePages(logName, records).forEach(pages::addMessage);
+            advanceCall();
+          }
         });
   }
 
   @Override
   public void onError(Throwable cause) {
-    endAfterPages(() -> failCall(cause));
+    endAfterPages(() -> tracker.failCall(cause));
   }
 
   @Override
@@ -60,7 +59,7 @@ final class ReadCall extends StreamingCall<LogPage> implements Flow.Subscriber<L
   @Override
   void advanceCall() {
     while (responses.isReady() && !pages.isEmpty()) {
-      responses.onNext(pages.remove());
+      responses.onNext(pages.removeMessage());
     }
     if (!pages.isEmpty()) {
       return;
@@ -74,14 +73,20 @@ final class ReadCall extends StreamingCall<LogPage> implements Flow.Subscriber<L
   }
 
   @Override
+  public long getHeldBytes() {
+    return pages.getHeldBytes();
+  }
+
+  @Override
   void releaseResources() {
+    pages.clearMessages();
     if (subscription != null) {
       subscription.cancel();
     }
   }
 
   private void endAfterPages(Runnable action) {
-    executeTask(
+    tracker.executeTask(
         () -> {
           endCall = action;
           advanceUnlessEnded();

@@ -1,32 +1,23 @@
 package io.puffinwal.gateway;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The response side of a streaming call, and the queue of its tasks. Tasks run one at a time and in
- * order, so a call's state needs no lock. Only {@link #executeTask} is thread-safe.
- */
-abstract class StreamingCall<ResponseT> {
+/** The response side of a streaming call. Used only in the tasks of its {@link #tracker}. */
+abstract class StreamingCall<ResponseT> implements CallTracker.Handler {
   /** A response takes no further element once it has this size, so it stays below 4 MiB. */
   static final int TARGET_RESPONSE_BYTES = 1 << 20;
 
+  final CallTracker tracker = CallTracker.getCurrentTracker();
   final ServerCallStreamObserver<ResponseT> responses;
 
-  private final Executor tasks;
   private boolean hasEnded;
 
-  StreamingCall(StreamObserver<ResponseT> observer, Executor executor) {
+  StreamingCall(StreamObserver<ResponseT> observer) {
     responses = (ServerCallStreamObserver<ResponseT>) observer;
-    tasks = MoreExecutors.newSequentialExecutor(executor);
-    responses.setOnReadyHandler(() -> executeTask(this::advanceUnlessEnded));
-    responses.setOnCancelHandler(() -> executeTask(this::markEnded));
+    responses.setOnReadyHandler(() -> tracker.executeTask(this::advanceUnlessEnded));
+    responses.setOnCancelHandler(() -> tracker.executeTask(this::markEnded));
+    tracker.setHandler(this);
   }
 
   /** Sends what the transport has room for, and asks for further input if nothing is waiting. */
@@ -35,24 +26,14 @@ abstract class StreamingCall<ResponseT> {
   /** Runs once, when the call has ended for any reason. */
   abstract void releaseResources();
 
-  /** Queues {@code task}, which runs even after the call's end. An exception fails the call. */
-  final void executeTask(Runnable task) {
-    tasks.execute(
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException e) {
-            failCall(e);
-          }
-        });
+  @Override
+  public boolean reduceMemory(Throwable cause) {
+    return false;
   }
 
-  /** Starts {@code operation}, and passes its result or failure to {@code handler} in a task. */
-  final <T> void runOperation(
-      Supplier<CompletableFuture<T>> operation, BiConsumer<T, @Nullable Throwable> handler) {
-    var _ =
-        Failures.startOperation(operation)
-            .whenComplete((result, failure) -> executeTask(() -> handler.accept(result, failure)));
+  @Override
+  public void drainCall(Throwable cause) {
+    tracker.failCall(cause);
   }
 
   final boolean hasEnded() {
@@ -60,23 +41,14 @@ abstract class StreamingCall<ResponseT> {
   }
 
   final void advanceUnlessEnded() {
-    if (!hasEnded) {
+    if (!hasEnded()) {
       advanceCall();
     }
   }
 
   final void completeCall() {
-    if (!hasEnded) {
-      markEnded();
-      responses.onCompleted();
-    }
-  }
-
-  final void failCall(Throwable cause) {
-    if (!hasEnded) {
-      markEnded();
-      responses.onError(Failures.encodeStatus(cause));
-    }
+    markEnded();
+    responses.onCompleted();
   }
 
   private void markEnded() {

@@ -11,6 +11,7 @@ import io.puffinwal.gateway.v1.WriteRequest;
 import io.puffinwal.gateway.v1.WriteResponse;
 import io.puffinwal.gateway.v1.WriterProgress;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -18,7 +19,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,27 +30,25 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
   /** Of one request. No request is read while as many replies are outstanding. */
   static final int MAX_COMMAND_COUNT = 4096;
 
+  /** An estimate of the memory for a command, from its start until its reply is sent. */
+  private static final long COMMAND_BYTES = 1024;
+
   private final PuffinClient client;
   private final Budget writerBudget;
-  private final Budget queueBudget;
   private final Map<Long, GatewayWriter> writers = new HashMap<>();
   private final SequencedSet<GatewayWriter> changedWriters = new LinkedHashSet<>();
   private final Queue<WriteReply> replies = new ArrayDeque<>();
   private long lastWriterId;
   private int outstandingReplyCount;
+  private long pendingAppendBytes;
   private boolean isHalfClosed;
+  private @Nullable Throwable drainCause;
   private boolean isAdvanceScheduled;
 
-  WriteCall(
-      StreamObserver<WriteResponse> observer,
-      Executor executor,
-      PuffinClient client,
-      Budget writerBudget,
-      Budget queueBudget) {
-    super(observer, executor);
+  WriteCall(StreamObserver<WriteResponse> observer, PuffinClient client, Budget writerBudget) {
+    super(observer);
     this.client = client;
     this.writerBudget = writerBudget;
-    this.queueBudget = queueBudget;
   }
 
   @Override
@@ -74,15 +72,45 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
     while (responses.isReady() && !(replies.isEmpty() && changedWriters.isEmpty())) {
       responses.onNext(takeResponse());
     }
-    if (isHalfClosed && writers.isEmpty() && outstandingReplyCount == 0) {
+    boolean isIdle = writers.isEmpty() && outstandingReplyCount == 0;
+    if (isIdle && isHalfClosed) {
       completeCall();
+    } else if (isIdle && drainCause != null) {
+      tracker.failCall(drainCause);
     } else if (outstandingReplyCount < MAX_COMMAND_COUNT) {
       readRequestIfReady();
     }
   }
 
   @Override
+  public long getHeldBytes() {
+    return pendingAppendBytes + outstandingReplyCount * COMMAND_BYTES;
+  }
+
+  /** Closes the writers that hold the most, until a quarter of the appends' memory is free. */
+  @Override
+  public boolean reduceMemory(Throwable cause) {
+    if (pendingAppendBytes <= outstandingReplyCount * COMMAND_BYTES) {
+      return false;
+    }
+    long targetBytes = pendingAppendBytes / 4 * 3;
+    writers.values().stream()
+        .sorted(Comparator.comparingLong(GatewayWriter::getHeldBytes).reversed())
+        .takeWhile(_ -> pendingAppendBytes > targetBytes)
+        .forEachOrdered(writer -> writer.abortWriter(cause));
+    return true;
+  }
+
+  @Override
+  public void drainCall(Throwable cause) {
+    drainCause = cause;
+    writers.values().forEach(writer -> writer.stopSubmitting(cause));
+    scheduleAdvance();
+  }
+
+  @Override
   void releaseResources() {
+    replies.clear();
     writers.values().forEach(GatewayWriter::closeWriter);
     writerBudget.releaseAmount(writers.size());
     writers.clear();
@@ -129,13 +157,17 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
     long requestId = command.getRequestId();
     OpenWriter open = command.getOpen();
     outstandingReplyCount++;
+    if (drainCause != null) {
+      addReply(requestId, drainCause);
+      return;
+    }
     try {
       writerBudget.acquireAmount(1);
     } catch (Failures.LimitException e) {
       addReply(requestId, e);
       return;
     }
-    runOperation(
+    tracker.runOperation(
         () ->
             open.hasFencingToken()
                 ? client.openWriter(open.getLogName(), open.getFencingToken())
@@ -154,12 +186,20 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
   }
 
   private void addWriter(long requestId, LogWriter logWriter) {
-    var writer = new GatewayWriter(++lastWriterId, logWriter, this, queueBudget, this::markChanged);
+    var writer =
+        new GatewayWriter(
+            ++lastWriterId,
+            logWriter,
+            tracker,
+            this::markChanged,
+            byteCount -> pendingAppendBytes += byteCount);
     writers.put(writer.getId(), writer);
     replies.add(
         WriteReply.newBuilder().setRequestId(requestId).setOpened(writer.describeOpen()).build());
     if (isHalfClosed) {
       writer.closeWriter();
+    } else if (drainCause != null) {
+      writer.stopSubmitting(drainCause);
     }
     scheduleAdvance();
   }
@@ -173,7 +213,7 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
       addReply(
           requestId, new ClosedException("Writer has stopped: writerId=" + command.getWriterId()));
     } else {
-      runOperation(
+      tracker.runOperation(
           () -> operation.apply(writer.get()), (_, failure) -> addReply(requestId, failure));
     }
   }
@@ -198,7 +238,7 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
   private void scheduleAdvance() {
     if (!isAdvanceScheduled) {
       isAdvanceScheduled = true;
-      executeTask(
+      tracker.executeTask(
           () -> {
             isAdvanceScheduled = false;
             advanceUnlessEnded();

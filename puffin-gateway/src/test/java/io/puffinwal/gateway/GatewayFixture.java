@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -17,7 +20,9 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 abstract class GatewayFixture {
   static final int MAX_PENDING_APPEND_COUNT = 64;
-  static final GatewayLimits LIMITS = new GatewayLimits(40, 100, 6 << 20);
+  static final GatewayLimits LIMITS = new GatewayLimits(10, 40, 10, 100, 256 << 20);
+
+  private final List<ManagedChannel> channels = new ArrayList<>();
 
   TestCluster cluster;
   PuffinClient client;
@@ -29,26 +34,42 @@ abstract class GatewayFixture {
   void startGateway() throws IOException {
     cluster = TestCluster.start();
     client =
-        cluster
-            .createClientBuilder()
+        getLimits()
+            .configureClient(cluster.createClientBuilder())
             .setOperationTimeout(Duration.ofSeconds(60))
             .setMaxPendingAppendsPerLog(MAX_PENDING_APPEND_COUNT)
             .build();
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = new GatewayServer(client, address, null, LIMITS);
-    channel =
-        NettyChannelBuilder.forAddress(server.getAddress())
-            .usePlaintext()
-            .flowControlWindow(256 << 10)
-            .build();
+    server = new GatewayServer(client, address, null, getLimits());
+    channel = createChannel();
     stub = GatewayGrpc.newBlockingStub(channel);
   }
 
   @AfterEach
   void stopGateway() {
-    channel.shutdownNow();
+    channels.forEach(ManagedChannel::shutdownNow);
     server.close();
     client.close();
     cluster.close();
+  }
+
+  GatewayLimits getLimits() {
+    return LIMITS;
+  }
+
+  ManagedChannel createChannel() {
+    channels.add(
+        NettyChannelBuilder.forAddress(server.getAddress())
+            .usePlaintext()
+            .flowControlWindow(256 << 10)
+            .build());
+    return channels.getLast();
+  }
+
+  /** The test's timeout limits the wait. */
+  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
   }
 }

@@ -46,6 +46,14 @@ final class TestWriteStream extends TestStream<WriteRequest, WriteResponse> {
     sendCommand(WriteCommand.newBuilder().setWriterId(writerId).setAppend(append));
   }
 
+  /** Sends as many small appends as the client accepts, and then some of 1 MiB. */
+  void fillQueue(long writerId, int largeAppendCount) {
+    int smallAppendCount = GatewayFixture.MAX_PENDING_APPEND_COUNT;
+    for (int sequence = 0; sequence < smallAppendCount + largeAppendCount; sequence++) {
+      sendAppend(writerId, sequence, sequence < smallAppendCount ? 1 : 1 << 20);
+    }
+  }
+
   void sendCommand(WriteCommand.Builder command) {
     call.sendMessage(WriteRequest.newBuilder().addCommands(command).build());
   }

@@ -126,23 +126,19 @@ class WriteCallTest extends GatewayFixture {
   }
 
   @Test
-  void queuesAreBoundedPerWriterAndPerGateway() throws Exception {
+  void queueIsBoundedPerWriter() throws Exception {
     long overflowingId = stream.openWriter("overflowing");
     long firstId = stream.openWriter("first");
-    long secondId = stream.openWriter("second");
     cluster.loseMajority();
 
-    fillQueue(overflowingId, 5);
-    fillQueue(firstId, 3);
-    fillQueue(secondId, 3);
+    stream.fillQueue(overflowingId, 5);
+    stream.fillQueue(firstId, 3);
     raiseTimestamp(firstId, 1);
     cluster.restoreMajority();
 
     int acceptedCount = MAX_PENDING_APPEND_COUNT;
     assertThat(waitForStop(overflowingId, acceptedCount, acceptedCount, Code.QUEUE_FULL).toString())
         .contains("windowBytes");
-    assertThat(waitForStop(secondId, acceptedCount, acceptedCount, Code.QUEUE_FULL).toString())
-        .contains("maxQueuedBytes");
     stream.waitForCommit(firstId, acceptedCount + 3);
   }
 
@@ -185,7 +181,7 @@ class WriteCallTest extends GatewayFixture {
     Map<String, Consumer<TestWriteStream>> violations =
         Map.of(
             "expectedSequence=0", caller -> caller.sendAppend(1, 1, 1),
-            "requestBytes=", caller -> caller.sendAppend(1, 0, BidirectionalCall.MAX_REQUEST_BYTES),
+            "requestBytes=", caller -> caller.sendAppend(1, 0, CallTracker.MAX_REQUEST_BYTES),
             "payloadCount=0", caller -> caller.sendAppend(1, 0),
             "writerId=2", caller -> caller.sendAppend(2, 0, 1),
             "no known operation", caller -> caller.sendCommand(WriteCommand.newBuilder()),
@@ -232,23 +228,20 @@ class WriteCallTest extends GatewayFixture {
     WriteRequest request = WriteRequest.newBuilder().addAllCommands(commands).build();
     Collections.nCopies(10, request).forEach(stream.call::sendMessage);
     stream.sendCommand(createOpen("stalled"));
+    stream.sendCommand(createOpen("x".repeat(2 * CallTracker.RECEIVE_WINDOW_BYTES)));
 
     // The other caller needs four times as much work of the gateway.
     var other = new TestWriteStream(channel);
     Collections.nCopies(40, request).forEach(other.call::sendMessage);
-    other.openWriter("other");
+    long writerId = other.openWriter("other");
+    other.sendAppend(writerId, 0, 1);
+    other.waitForCommit(writerId, 1);
 
+    assertThat(stream.call.isReady()).as("the last request has left the caller").isFalse();
     assertThat(client.listLogs("").join()).containsExactly("other");
     stream.call.halfClose();
     assertThat(stream.waitForStatus().isOk()).isTrue();
     assertThat(client.listLogs("").join()).containsExactly("other", "stalled");
-  }
-
-  /** Sends as many small appends as the client accepts, and then some of 1 MiB. */
-  private void fillQueue(long writerId, int largeAppendCount) {
-    for (int sequence = 0; sequence < MAX_PENDING_APPEND_COUNT + largeAppendCount; sequence++) {
-      stream.sendAppend(writerId, sequence, sequence < MAX_PENDING_APPEND_COUNT ? 1 : 1 << 20);
-    }
   }
 
   private WriterProgress waitForStop(

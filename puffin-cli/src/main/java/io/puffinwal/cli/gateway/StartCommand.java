@@ -1,25 +1,33 @@
 package io.puffinwal.cli.gateway;
 
 import com.google.common.base.Throwables;
+import io.grpc.util.AdvancedTlsX509KeyManager;
+import io.puffinwal.cli.metrics.MetricsServer;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.console.ClientOptions;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.TlsOptions;
+import io.puffinwal.console.UnitConverters;
 import io.puffinwal.gateway.CallerAccess;
 import io.puffinwal.gateway.GatewayLimits;
 import io.puffinwal.gateway.GatewayServer;
 import io.puffinwal.runtime.transport.Addresses;
+import io.puffinwal.runtime.transport.PeerTrustManager;
 import io.puffinwal.runtime.transport.TlsContexts;
+import io.puffinwal.runtime.transport.TlsFiles;
+import io.puffinwal.runtime.transport.TlsSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.UnixDomainSocketAddress;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,9 +47,6 @@ import picocli.CommandLine.Option;
     })
 final class StartCommand implements Callable<Integer> {
   private static final String UNIX_PREFIX = "unix:";
-
-  /** A stream whose caller stalls holds one page of at most this size, or one batch. */
-  private static final int READ_AHEAD_BYTES = 1 << 20;
 
   @Option(
       names = "--listen",
@@ -73,35 +78,64 @@ final class StartCommand implements Callable<Integer> {
   @Option(
       names = "--max-streams",
       paramLabel = "COUNT",
-      description = "Open write streams, reads and consumers. Default: ${DEFAULT-VALUE}.")
+      description = "Reads, and clients that write. Default: ${DEFAULT-VALUE}.")
   private int maxStreamCount = GatewayLimits.DEFAULTS.maxStreamCount();
 
   @Option(
       names = "--max-writers",
       paramLabel = "COUNT",
-      description = "Open writers. Default: ${DEFAULT-VALUE}.")
+      description = "Open writers. Default: 100,000, or one per 16 KiB of heap if that is less.")
   private int maxWriterCount = GatewayLimits.DEFAULTS.maxWriterCount();
+
+  @Option(
+      names = "--max-memory",
+      paramLabel = "SIZE",
+      converter = UnitConverters.ByteSize.class,
+      description =
+          "Pending appends and unsent responses. Default: 1GiB, or a quarter of the heap if that is less.")
+  private long maxMemoryBytes = GatewayLimits.DEFAULTS.maxMemoryBytes();
+
+  @Option(
+      names = "--metrics-listen",
+      paramLabel = "HOST:PORT",
+      description = "Serve Prometheus metrics at /metrics, without TLS.")
+  private @Nullable String metricsAddress;
 
   @Mixin private ClientOptions clientOptions;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws IOException {
     CallerAccess access = createAccess();
     var limits =
-        new GatewayLimits(maxStreamCount, maxWriterCount, GatewayLimits.DEFAULTS.maxQueuedBytes());
-    try (PuffinClient client =
-            clientOptions.createClientBuilder().setReadAheadBytes(READ_AHEAD_BYTES).build();
-        var server = new GatewayServer(client, resolveAddress(), access, limits)) {
+        new GatewayLimits(
+            GatewayLimits.DEFAULTS.maxConnectionCount(),
+            maxStreamCount,
+            GatewayLimits.DEFAULTS.maxConsumerCount(),
+            maxWriterCount,
+            maxMemoryBytes);
+    try (PuffinClient client = limits.configureClient(clientOptions.createClientBuilder()).build();
+        GatewayServer server = startServer(client, access, limits);
+        var _ =
+            metricsAddress == null
+                ? null
+                : new MetricsServer(metricsAddress, new GatewayMetricsRegistry(server, client))) {
       Runtime.getRuntime().addShutdownHook(new Thread(server::close));
       System.err.println("Gateway is listening: address=" + listenAddress);
       server.waitForTermination();
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private GatewayServer startServer(
+      PuffinClient client, @Nullable CallerAccess access, GatewayLimits limits) {
+    try {
+      return new GatewayServer(client, resolveAddress(), access, limits);
     } catch (IOException e) {
       throw new CommandException(
           ExitCodes.FAILURE,
           "Cannot listen: address=%s. %s"
               .formatted(listenAddress, Throwables.getRootCause(e).getMessage()));
     }
-    return ExitCodes.SUCCESS;
   }
 
   private SocketAddress resolveAddress() throws IOException {
@@ -123,10 +157,21 @@ final class StartCommand implements Callable<Integer> {
       throw new CommandException(
           ExitCodes.USAGE, "--allow-caller is required with the --listen-* files");
     }
+    var files =
+        new TlsFiles(
+            new TlsSettings(
+                TlsOptions.requireFile("--listen-certificate", certificateFile),
+                TlsOptions.requireFile("--listen-key", privateKeyFile),
+                TlsOptions.requireFile("--listen-ca", authorityFile)));
+    var keyManager = new AdvancedTlsX509KeyManager();
+    files.addValidator(
+        material ->
+            keyManager.updateIdentityCredentials(
+                material.chain().toArray(X509Certificate[]::new), material.privateKey()));
+    files.scheduleReloads(Executors.newScheduledThreadPool(1, Thread.ofVirtual().factory()));
     return new CallerAccess(
-        TlsOptions.requireFile("--listen-certificate", certificateFile),
-        TlsOptions.requireFile("--listen-key", privateKeyFile),
-        TlsOptions.requireFile("--listen-ca", authorityFile),
+        keyManager,
+        new PeerTrustManager(() -> files.getMaterial().trustedCertificates()),
         allowedPrincipals,
         TlsContexts::getPeerPrincipal);
   }

@@ -16,6 +16,7 @@ import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.LoopStallMetrics;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.handover.HandoverScheduler;
 import io.puffinwal.client.internal.handover.Standby;
@@ -190,6 +191,12 @@ public final class QueuedClient implements PuffinClient {
   @Override
   public int getReadWindowBytes() {
     return client.getReadWindowBytes();
+  }
+
+  /** Completes on the thread that closes the client, which then waits for the executor. */
+  @Override
+  public CompletableFuture<PuffinException> waitForTermination() {
+    return client.waitForTermination();
   }
 
   @Override

@@ -19,6 +19,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.AppendTimings;
+import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.HomeNodes;
@@ -73,6 +74,7 @@ public class ClientCore implements PuffinClient {
   private final ShardPool readerPool;
   private final SharedReadState sharedReads;
   private final ClusterClock clock;
+  private final ClientFuture<PuffinException> termination = new ClientFuture<>();
   private final int writerLoopCount;
   private final AtomicBoolean hasWarnedOfMissingZone = new AtomicBoolean();
 
@@ -289,6 +291,12 @@ public class ClientCore implements PuffinClient {
   final void closeShards(PuffinException cause) {
     pool.closeShards(cause);
     readerPool.closeShards(cause);
+    termination.complete(cause);
+  }
+
+  @Override
+  public final CompletableFuture<PuffinException> waitForTermination() {
+    return termination.copy();
   }
 
   /**

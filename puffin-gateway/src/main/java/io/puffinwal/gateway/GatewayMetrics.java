@@ -1,0 +1,14 @@
+package io.puffinwal.gateway;
+
+/**
+ * The current use of each of the {@link GatewayLimits}.
+ *
+ * @param evictionCount how often a call has had to release memory, since the gateway's start
+ */
+public record GatewayMetrics(
+    int connectionCount,
+    int streamCount,
+    int consumerCount,
+    int writerCount,
+    long memoryBytes,
+    long evictionCount) {}
