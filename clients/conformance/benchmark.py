@@ -14,7 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from processes import HOME, Cluster, Gateway, find_free_address, run_puffin
+from processes import HOME, Cluster, Gateway, find_free_address
 
 import puffinwal
 
@@ -42,7 +42,7 @@ def measure_appends(gateway, command, record_count):
     return report | {"gatewayMicros": round((get_cpu_seconds(gateway) - start_cpu_seconds) / record_count * 1e6, 1)}
 
 
-def measure_consumer(cluster, gateway, client, log_prefix, record_count):
+def measure_consumer(gateway, client, log_prefix, record_count):
     end_sequences = {}
     consumed_count = 0
     with client.open_consumer("benchmark", log_prefix) as consumer:
@@ -60,7 +60,7 @@ def measure_consumer(cluster, gateway, client, log_prefix, record_count):
             "callerMicros": round((time.process_time() - start_times[1]) / record_count * 1e6, 1),
             "gatewayMicros": round((get_cpu_seconds(gateway) - start_times[2]) / record_count * 1e6, 1),
         }
-    run_puffin("consumer", "drop", "benchmark", "--yes", "--endpoints", cluster.endpoints)
+    client.drop_consumer("benchmark")
     return report
 
 
@@ -88,7 +88,7 @@ def run_phase(cluster, gateway, phase, log_prefix, arguments):
     record_count = int(rate) * (arguments.warm_up_seconds + arguments.seconds)
     with puffinwal.Client(gateway.address) as client:
         if suffix:
-            report = measure_consumer(cluster, gateway, client, log_prefix, record_count)
+            report = measure_consumer(gateway, client, log_prefix, record_count)
             print_report(f"consume:{payload_bytes}", report)
         verify_and_delete_logs(client, [f"{log_prefix}{log}" for log in range(arguments.logs)], record_count)
 

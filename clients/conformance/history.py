@@ -1,5 +1,6 @@
 """Runs operations through the Python client, and records them for `puffin verify check`."""
 
+import itertools
 import json
 import random
 import threading
@@ -34,6 +35,53 @@ class History:
         }
         with self._lock:
             print(json.dumps(entry), file=self._file, flush=True)
+
+
+class RecordedConsumer:
+    """One instance, for one thread. Its name and its log prefix are equal."""
+
+    def __init__(self, history, client, name):
+        self._history = history
+        self._client = client
+        self._name = name
+        self._received_ends = {}
+        self._open_micros = get_time_micros()
+        self._consumer = client.open_consumer(name, name)
+        self._write_event("", self._open_micros, "ConsumerOpened", logPrefix=name)
+
+    def poll_pages(self):
+        pages = self._consumer.poll_pages(0.2)
+        for name, records in pages:
+            for epoch, run in itertools.groupby(records, lambda record: record.epoch):
+                sequences = [record.sequence for record in run]
+                start, end = sequences[0], sequences[-1] + 1
+                assert sequences == list(range(start, end))
+                fields = {"previousEnd": self._received_ends.get(name, 0), "epoch": epoch, "start": start, "end": end}
+                self._write_event(name, self._open_micros, "Consumed", **fields)
+                self._received_ends[name] = end
+        return pages
+
+    def start_commit(self, pages):
+        def record_commit(commit):
+            for name, sequence in cursors.items() if commit.exception() is None else ():
+                self._write_event(name, start_micros, "CursorCommitted", sequence=sequence)
+
+        start_micros = get_time_micros()
+        cursors = {name: records[-1].sequence + 1 for name, records in pages}
+        for name, sequence in cursors.items():
+            self._write_event(name, start_micros, "CursorIntent", sequence=sequence)
+        self._consumer.commit_pages(pages).add_done_callback(record_commit)
+
+    def query_cursors(self):
+        start_micros = get_time_micros()
+        for cursor in self._client.list_consumer_cursors(self._name):
+            self._write_event(cursor.log_name, start_micros, "CursorQueried", sequence=cursor.sequence)
+
+    def close(self):
+        self._consumer.close()
+
+    def _write_event(self, log_name, start_micros, event_type, **fields):
+        self._history.write_event(log_name, start_micros, event_type, consumer=self._name, **fields)
 
 
 class RecordedLog:

@@ -14,8 +14,8 @@ PUFFIN = HOME / "bin/puffin"
 TIMEOUT_SECONDS = 120
 
 
-def run_puffin(*arguments):
-    result = subprocess.run([PUFFIN, *arguments], capture_output=True, text=True)
+def run_puffin(*arguments, environment=None):
+    result = subprocess.run([PUFFIN, *arguments], env=environment, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
     return result.stdout
 
@@ -54,9 +54,9 @@ def pause_processes(pids):
 
 
 class Cluster:
-    def __init__(self, directory, node_capacity="1GiB"):
+    def __init__(self, directory, node_capacity="1GiB", *flags):
         self.directory = directory
-        self._flags = ["--partitions", "16", "--node-capacity", node_capacity]
+        self._flags = ["--partitions", "16", "--node-capacity", node_capacity, *flags]
 
     def start_nodes(self):
         """Starts the nodes that are not running."""
@@ -69,7 +69,22 @@ class Cluster:
         run_puffin("local", "stop", "--directory", self.directory)
 
     def wait_for_health(self):
-        run_puffin("cluster", "health", "--endpoints", self.endpoints, "--wait", f"{TIMEOUT_SECONDS}s")
+        run_puffin("cluster", "health", "--wait", f"{TIMEOUT_SECONDS}s", environment=self.get_environment())
+
+    def get_environment(self):
+        """Returns the variables of a client in zone a."""
+        return os.environ | self._description["environment"] | {"PUFFIN_ZONE": "a"}
+
+    def issue_certificate(self, principal):
+        run_puffin("certificate", "issue", "--directory", self.directory / "tls", "--principal", principal)
+        return self.directory / f"tls/{principal}.pem"
+
+    def edit_configuration(self, old_text, new_text):
+        for node in self._description["nodes"]:
+            file = self.directory / f"{node['id']}.yaml"
+            new_file = file.with_suffix(".new")
+            new_file.write_text(file.read_text().replace(old_text, new_text))
+            new_file.replace(file)
 
     def list_pids(self, *zones):
         return [node["pid"] for node in self._description["nodes"] if node["zone"] in zones]
@@ -88,14 +103,18 @@ class Cluster:
 class Gateway:
     def __init__(self, cluster, address, *flags):
         self.address = address
-        self._command = [PUFFIN, "gateway", "start", "--endpoints", cluster.endpoints, "--listen", address, *flags]
+        self._command = [PUFFIN, "gateway", "start", "--listen", address, *flags]
+        self._environment = cluster.get_environment()
         self._log_file = cluster.directory / f"gateway-{id(self)}.log"
 
     def start_process(self):
         with self._log_file.open("w") as log:
-            self.process = subprocess.Popen(self._command, stderr=log, env={**os.environ, "PUFFIN_ZONE": "a"})
-        wait_until(lambda: self.process.poll() is not None or "is listening" in self._log_file.read_text())
-        assert self.process.poll() is None, self._log_file.read_text()
+            self.process = subprocess.Popen(self._command, stderr=log, env=self._environment)
+        wait_until(lambda: self.process.poll() is not None or "is listening" in self.read_log())
+        assert self.process.poll() is None, self.read_log()
+
+    def read_log(self):
+        return self._log_file.read_text()
 
     def kill_process(self):
         self.process.kill()

@@ -5,8 +5,9 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
-from history import History, RecordedLog, create_payload
+from history import History, RecordedConsumer, RecordedLog, create_payload
 from processes import run_puffin, wait_until
 
 import puffinwal
@@ -22,6 +23,7 @@ class Workload:
         self.round_count = 0
         self.failed_appends = []
         self.consumed_ends = {log.name: 0 for log in self.logs}
+        self._history = history
         self._client = client
         self._log_prefix = log_prefix
 
@@ -50,15 +52,16 @@ class Workload:
         log.read_records(random.choice(["RANGE", "TAILING"]), max(start, end - 200), end)
 
     def consume_logs(self, is_done):
-        with self._client.open_consumer(self._log_prefix, self._log_prefix + "/") as consumer:
+        with closing(RecordedConsumer(self._history, self._client, self._log_prefix + "/")) as consumer:
             while not is_done():
-                pages = consumer.poll_pages(0.2)
+                pages = consumer.poll_pages()
                 for name, records in pages:
                     for record in records:
                         assert record.sequence <= self.consumed_ends[name], "The consumer has skipped a record"
                         assert record.payload == create_payload(name, record.epoch, record.sequence)
                         self.consumed_ends[name] = max(self.consumed_ends[name], record.sequence + 1)
-                consumer.commit_pages(pages)
+                consumer.start_commit(pages)
+            consumer.query_cursors()
 
     def wait_for_progress(self):
         round_count, consumed_count = self.round_count, sum(self.consumed_ends.values())
@@ -69,7 +72,7 @@ def test_history_passes_the_checker(cluster, gateway, client, log_name, tmp_path
     with (tmp_path / "python.jsonl").open("w") as file, ThreadPoolExecutor(5) as executor:
         history = History(file)
         workload = Workload(history, client, log_name)
-        client.open_consumer(log_name, log_name + "/").close()
+        RecordedConsumer(history, client, log_name + "/").close()
         for log in workload.logs:
             log.open_writer().close()
         tasks = [workload.own_log] * 3 + [workload.read_log, lambda: workload.consume_logs(workload.stop_event.is_set)]

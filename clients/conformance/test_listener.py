@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from processes import PUFFIN, TIMEOUT_SECONDS, Gateway, find_free_address, run_puffin
+from processes import PUFFIN, TIMEOUT_SECONDS, Gateway, find_free_address, run_puffin, wait_until
 
 import puffinwal
 
@@ -29,6 +29,12 @@ def test_mutual_tls_admits_only_listed_callers(cluster, tmp_path, log_name):
         with puffinwal.Client(gateway.address, tls_files=tls_files) as client:
             return client.open_writer(log_name)
 
+    def is_admitted(certificate):
+        try:
+            return bool(open_writer(certificate))
+        except puffinwal.UnavailableError:
+            return False
+
     server_file = issue_certificate("trusted", "gateway", "--host", "127.0.0.1")
     authority_file = tmp_path / "trusted/ca.crt"
     flags = ["--listen-certificate", server_file, "--listen-key", server_file, "--listen-ca", authority_file]
@@ -39,6 +45,14 @@ def test_mutual_tls_admits_only_listed_callers(cluster, tmp_path, log_name):
             with pytest.raises(puffinwal.UnavailableError):
                 open_writer(certificate)
         assert open_writer(issue_certificate("trusted", "fraud")).epoch == 1
+
+        # The gateway follows a change of its certificate and of its authority.
+        renewed_file = issue_certificate("renewed", "gateway", "--host", "127.0.0.1")
+        renewed_file.replace(server_file)
+        authority_file.write_bytes((tmp_path / "renewed/ca.crt").read_bytes())
+        certificate = issue_certificate("renewed", "fraud")
+        wait_until(lambda: is_admitted(certificate))
+        assert not is_admitted(tmp_path / "trusted/fraud.pem")
 
     command = [PUFFIN, "gateway", "start", "--endpoints", cluster.endpoints, "--listen", gateway.address, *flags]
     result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)

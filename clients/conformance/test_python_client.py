@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from processes import HOME, TIMEOUT_SECONDS, Cluster, Gateway, find_free_address, pause_processes, wait_until
+from processes import HOME, TIMEOUT_SECONDS, Gateway, find_free_address, pause_processes, wait_until
 
 import puffinwal
 import puffinwal.aio
@@ -160,23 +160,81 @@ def test_silent_peers_are_given_up_and_idle_ones_are_not(cluster, gateway, clien
         assert next(idle_tail)[0].payload == b"first"
 
 
-def test_full_storage_refuses_appends_until_a_truncation(tmp_path, log_name):
-    def is_refused():
-        try:
-            writer.submit_record(bytes(1 << 20))
-        except puffinwal.QueueFullError:
-            return False
-        except puffinwal.StorageFullError:
-            return True
+def test_waiting_appends_are_accepted_in_order(gateway, log_name):
+    async def append_concurrently():
+        async with puffinwal.aio.Client(gateway.address) as aio_client:
+            writer = await aio_client.open_writer(log_name)
+            with pause_processes([gateway.process.pid]):
+                payloads = [LARGE_PAYLOAD, LARGE_PAYLOAD, b"cancelled", b"small", LARGE_PAYLOAD, b"small"]
+                tasks = [asyncio.create_task(writer.append_record(payload)) for payload in payloads]
+                await asyncio.sleep(0)
+                cancelled_task = tasks.pop(2)
+                cancelled_task.cancel()
+                await asyncio.wait([cancelled_task])
+            assert await asyncio.gather(*tasks) == [0, 1, 2, 3, 4]
 
-    cluster = Cluster(tmp_path, node_capacity="256MiB")
-    try:
-        cluster.start_nodes()
-        with Gateway(cluster, find_free_address()) as gateway, puffinwal.Client(gateway.address) as client:
-            writer = client.open_writer(log_name)
-            wait_until(is_refused)
-            writer.truncate_log(writer.committed_end_sequence)
-            sequence = writer.append_record(b"last", TIMEOUT_SECONDS)
-            assert client.open_reader(log_name).get_range().end_sequence == sequence + 1
-    finally:
-        cluster.stop_nodes()
+            with pause_processes([gateway.process.pid]):
+                tasks = [asyncio.create_task(writer.append_record(LARGE_PAYLOAD)) for _ in range(2)]
+                await asyncio.sleep(0)
+                writer.close()
+                errors = await asyncio.gather(*tasks, return_exceptions=True)
+            assert list(map(type, errors)) == [puffinwal.OutcomeUnknownError, puffinwal.AppendRejectedError]
+
+    asyncio.run(append_concurrently())
+
+
+def test_oversized_name_stops_no_other_writer(client, log_name):
+    writer = client.open_writer(log_name)
+    with pytest.raises(ValueError):
+        client.open_writer("x" * (5 << 20))
+    assert writer.append_record(b"first") == 0
+
+
+def test_listings_and_search_by_time(gateway, client, log_name):
+    async def query_with_asyncio():
+        async with puffinwal.aio.Client(gateway.address) as aio_client:
+            await asyncio.gather(*map(aio_client.open_writer, names[1:]))
+            assert await aio_client.list_logs(log_name) == names
+            assert await aio_client.open_reader(names[0]).find_sequence(second_millis) == 1
+            assert await aio_client.list_consumer_cursors(log_name) == [(names[0], 1, 0, 2)]
+            await aio_client.drop_consumer(log_name)
+
+    names = [f"{log_name}/{index:04}" for index in range(1001)]  # They need two responses.
+    writer = client.open_writer(names[0])
+    writer.append_record(b"first")
+    with client.open_consumer(log_name, names[0]) as consumer:
+        consumer.commit_pages(consumer.poll_pages(TIMEOUT_SECONDS)).result()
+    second_millis = writer.last_timestamp_millis + 1
+    writer.raise_timestamp(second_millis)
+    writer.append_record(b"second")
+    asyncio.run(query_with_asyncio())
+    assert client.open_reader(names[0]).find_sequence(0) == 0
+    with pytest.raises(puffinwal.ConsumerNotFoundError):
+        client.list_consumer_cursors(log_name)
+    with pytest.raises(puffinwal.ConsumerNotFoundError):
+        client.drop_consumer(log_name)
+
+
+def test_group_reports_changes_and_restarts_a_slot(client, log_name):
+    def wait_for_event(event_type, **attributes):
+        def find_event():
+            events.extend(group.poll_events(0.2))
+            matches = (event for event in events if isinstance(event, event_type))
+            return next((e for e in matches if all(getattr(e, key) == attributes[key] for key in attributes)), None)
+
+        return wait_until(find_event)
+
+    events = []
+    writer = client.open_writer(log_name)
+    with client.join_group(log_name, log_name, change_interval=0.1) as group:
+        slot = wait_for_event(puffinwal.LogChange, kind=puffinwal.ChangeKind.CREATED, log_name=log_name).slot
+        writer.truncate_log(writer.append_record(b"first") + 1)
+        change = wait_for_event(puffinwal.LogChange, kind=puffinwal.ChangeKind.TRUNCATED)
+        assert (change.epoch, change.truncation_point, change.next_sequence) == (writer.epoch, 1, 1)
+        assert wait_for_event(puffinwal.SlotProgress, slot=slot).time_millis > 0
+
+        assignment = wait_for_event(puffinwal.SlotAssigned, slot=slot)
+        events.clear()
+        group.restart_slot(assignment, assignment.token + 1000)
+        assert wait_for_event(puffinwal.SlotAssigned, slot=slot).token > assignment.token + 1000
+        assert wait_for_event(puffinwal.LogPage).records[0].payload == b"first"

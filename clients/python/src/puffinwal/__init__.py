@@ -3,7 +3,19 @@
 from puffinwal._client import Client, TlsFiles
 from puffinwal._consumer import Consumer, ConsumerGroup
 from puffinwal._reader import PageIterator, Reader
-from puffinwal._records import AppendOutcome, ConsumerEvent, LogPage, LogRange, LogRecord, SlotAssigned, SlotRevoked
+from puffinwal._records import (
+    AppendOutcome,
+    ChangeKind,
+    ConsumerCursor,
+    ConsumerEvent,
+    LogChange,
+    LogPage,
+    LogRange,
+    LogRecord,
+    SlotAssigned,
+    SlotProgress,
+    SlotRevoked,
+)
 from puffinwal._writer import Writer
 from puffinwal.errors import (
     AppendNotAcceptedError,
@@ -32,14 +44,17 @@ __all__ = [
     "AppendPendingError",
     "AppendRejectedError",
     "BackpressureError",
+    "ChangeKind",
     "Client",
     "ClosedError",
     "Consumer",
+    "ConsumerCursor",
     "ConsumerEvent",
     "ConsumerExpiredError",
     "ConsumerGroup",
     "ConsumerNotFoundError",
     "FencedError",
+    "LogChange",
     "LogNotFoundError",
     "LogPage",
     "LogRange",
@@ -53,6 +68,7 @@ __all__ = [
     "Reader",
     "RequestRefusedError",
     "SlotAssigned",
+    "SlotProgress",
     "SlotRevoked",
     "StorageFullError",
     "TlsFiles",

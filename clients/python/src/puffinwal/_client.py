@@ -10,7 +10,7 @@ import grpc
 from puffinwal import gateway_pb2 as pb
 from puffinwal._consumer import Consumer, ConsumerGroup, ConsumeStream
 from puffinwal._reader import Reader
-from puffinwal._records import AppendOutcome
+from puffinwal._records import AppendOutcome, ConsumerCursor
 from puffinwal._rpc import Connection, decode_failure
 from puffinwal._writer import Writer, WriteStream
 from puffinwal.errors import OutcomeUnknownError
@@ -81,6 +81,11 @@ class Client:
         """Returns an append's final outcome. Raises OutcomeUnknownError if that needs a later open of the log."""
         return self._start_resolve(log_name, epoch, sequence).result()
 
+    def list_logs(self, log_prefix: str) -> list[str]:
+        """Returns the sorted names of the logs that start with `log_prefix`."""
+        parts = self._connection.call_list("ListLogs", pb.ListLogsRequest(log_prefix=log_prefix))
+        return [name for part in parts for name in part.log_names]
+
     def open_consumer(self, consumer_name: str, log_prefix: str) -> Consumer:
         """Registers the consumer if necessary, and starts to read every log under `log_prefix` at its cursor."""
         return Consumer(self._start_consumer(consumer_name, log_prefix, None).result())
@@ -93,10 +98,27 @@ class Client:
         member_name: str | None = None,
         rebalance_delay: float | None = None,
         poll_timeout: float | None = None,
+        change_interval: float | None = None,
     ) -> ConsumerGroup:
-        """Like `open_consumer`, for one of several instances that divide the logs. Durations are in seconds."""
-        options = encode_group_options(member_name, rebalance_delay, poll_timeout)
+        """Like `open_consumer`, for one of several instances that divide the logs. Durations are in seconds.
+
+        With `change_interval`, it also reports LogChange and SlotProgress, for which it queries all logs that often.
+        """
+        options = encode_group_options(member_name, rebalance_delay, poll_timeout, change_interval)
         return ConsumerGroup(self._start_consumer(consumer_name, log_prefix, options).result())
+
+    def list_consumer_cursors(self, consumer_name: str) -> list[ConsumerCursor]:
+        """Returns the consumer's cursor in each of its logs, sorted by log name."""
+        parts = self._connection.call_list("ListCursors", pb.ListCursorsRequest(consumer_name=consumer_name))
+        return [
+            ConsumerCursor(cursor.log_name, cursor.sequence, cursor.truncation_point, cursor.end_sequence)
+            for part in parts
+            for cursor in part.cursors
+        ]
+
+    def drop_consumer(self, consumer_name: str) -> None:
+        """Removes a consumer, stops its instances, and releases the records that it held."""
+        self._start_drop(consumer_name).result()
 
     def close(self) -> None:
         """Ends all writers, reads and consumers without waiting. Pending appends become unknown."""
@@ -126,6 +148,10 @@ class Client:
             "ResolveAppend", request, lambda response: AppendOutcome(response.outcome), decode_resolve_failure
         )
 
+    def _start_drop(self, consumer_name: str) -> Future[None]:
+        request = pb.DropConsumerRequest(consumer_name=consumer_name)
+        return self._connection.call_unary("DropConsumer", request, lambda _: None)
+
     def _start_consumer(
         self, consumer_name: str, log_prefix: str, group: pb.GroupOptions | None
     ) -> Future[ConsumeStream]:
@@ -134,10 +160,11 @@ class Client:
 
 
 def encode_group_options(
-    member_name: str | None, rebalance_delay: float | None, poll_timeout: float | None
+    member_name: str | None, rebalance_delay: float | None, poll_timeout: float | None, change_interval: float | None
 ) -> pb.GroupOptions:
     return pb.GroupOptions(
         member_name=member_name,
         rebalance_delay_millis=None if rebalance_delay is None else round(rebalance_delay * 1000),
         poll_timeout_millis=None if poll_timeout is None else round(poll_timeout * 1000),
+        change_interval_millis=None if change_interval is None else round(change_interval * 1000),
     )

@@ -5,7 +5,7 @@ from concurrent.futures import Future
 from typing import Self, cast
 
 from puffinwal import gateway_pb2 as pb
-from puffinwal._records import ConsumerEvent, LogPage, decode_event
+from puffinwal._records import ConsumerEvent, LogPage, SlotAssigned, decode_event
 from puffinwal._rpc import Connection, join_futures, transform_future
 from puffinwal._stream import Stream
 
@@ -71,6 +71,12 @@ class ConsumeStream(Stream):
         ]
         return join_futures(commits)
 
+    def start_restart(self, assignment: SlotAssigned, used_epoch: int) -> Future[None]:
+        message = pb.SlotAssignment(slot=assignment.slot, token=assignment.token)
+        return self.start_request(
+            pb.ConsumeRequest(restart_slot=pb.RestartSlot(assignment=message, used_epoch=used_epoch))
+        )
+
     def start_close(self) -> Future[None]:
         self.send_command(None)
         return self.termination
@@ -116,3 +122,7 @@ class ConsumerGroup(_ConsumerInstance):
     def commit_events(self, events: Iterable[ConsumerEvent]) -> Future[None]:
         """Like `Consumer.commit_pages`, for the pages among `events`."""
         return self._stream.start_commit(events)
+
+    def restart_slot(self, assignment: SlotAssigned, used_epoch: int = 0) -> None:
+        """Makes the group assign the slot again, from its cursors, with a greater token that exceeds `used_epoch`."""
+        self._stream.start_restart(assignment, used_epoch).result()

@@ -61,6 +61,10 @@ class Reader:
         """Returns the readable range, which reflects everything that was acknowledged before the call."""
         return self._start_get_range().result()
 
+    def find_sequence(self, timestamp_millis: int) -> int:
+        """Returns the sequence of the first readable record whose timestamp is not earlier, or the log's end."""
+        return self._start_find_sequence(timestamp_millis).result()
+
     def replay_records(self, start_sequence: int, end_sequence: int | None = None) -> PageIterator:
         """Reads up to `end_sequence` or the log's current end. The last page ends with a whole batch."""
         request = pb.ReadRecordsRequest(
@@ -72,6 +76,10 @@ class Reader:
         """Also reads future records. It follows takeovers and waits through the cluster's outages."""
         request = pb.ReadRecordsRequest(log_name=self.log_name, start_sequence=start_sequence, follow=True)
         return PageIterator(self._connection, request)
+
+    def _start_find_sequence(self, timestamp_millis: int) -> Future[int]:
+        request = pb.FindSequenceRequest(log_name=self.log_name, timestamp_millis=timestamp_millis)
+        return self._connection.call_unary("FindSequence", request, lambda response: int(response.sequence))
 
     def _start_get_range(self) -> Future[LogRange]:
         return self._connection.call_unary(

@@ -1,6 +1,6 @@
 """The values that reads, consumers and resolutions return."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from enum import Enum
 from typing import NamedTuple
 
@@ -56,7 +56,47 @@ class SlotRevoked:
     token: int
 
 
-ConsumerEvent = LogPage | SlotAssigned | SlotRevoked
+@dataclass(frozen=True)
+class SlotProgress:
+    """The slot's uncommitted records and changes that were acknowledged before `time_millis` have arrived."""
+
+    slot: int
+    time_millis: int
+
+
+class ChangeKind(Enum):
+    """CREATED precedes a log's records, and DELETED follows them."""
+
+    CREATED = pb.LogChange.CREATED
+    OPENED = pb.LogChange.OPENED
+    TRUNCATED = pb.LogChange.TRUNCATED
+    DELETED = pb.LogChange.DELETED
+
+
+@dataclass(frozen=True)
+class LogChange:
+    """A committed change of a log, with its state at this point of the events. It needs no commit."""
+
+    kind: ChangeKind
+    log_name: str
+    slot: int
+    epoch: int
+    token_offset: int
+    truncation_point: int
+    next_sequence: int
+    time_millis: int
+
+
+class ConsumerCursor(NamedTuple):
+    """`sequence` is where the consumer would resume in the log."""
+
+    log_name: str
+    sequence: int
+    truncation_point: int
+    end_sequence: int
+
+
+ConsumerEvent = LogPage | SlotAssigned | SlotRevoked | SlotProgress | LogChange
 
 
 def decode_page(page: pb.LogPage) -> LogPage:
@@ -68,8 +108,14 @@ def decode_page(page: pb.LogPage) -> LogPage:
 
 
 def decode_event(event: pb.ConsumerEvent) -> ConsumerEvent:
-    if event.HasField("slot_assigned"):
-        return SlotAssigned(event.slot_assigned.slot, event.slot_assigned.token)
-    if event.HasField("slot_revoked"):
-        return SlotRevoked(event.slot_revoked.slot, event.slot_revoked.token)
+    match event.WhichOneof("event"):
+        case "slot_assigned":
+            return SlotAssigned(event.slot_assigned.slot, event.slot_assigned.token)
+        case "slot_revoked":
+            return SlotRevoked(event.slot_revoked.slot, event.slot_revoked.token)
+        case "slot_progress":
+            return SlotProgress(event.slot_progress.slot, event.slot_progress.time_millis)
+        case "log_change":
+            kind, *values = (getattr(event.log_change, field.name) for field in fields(LogChange))
+            return LogChange(ChangeKind(kind), *values)
     return decode_page(event.page)

@@ -72,6 +72,13 @@ class Connection:
 
         return transform_future(self.start_call(method_name, request), get_response)
 
+    def call_list(self, method_name: str, request: Any) -> list[Any]:
+        """Returns all responses of a method that streams them."""
+        try:
+            return list(self.start_call(method_name, request))
+        except grpc.RpcError as error:
+            raise self.decode_status(error) from None
+
     def decode_status(self, error: grpc.RpcError, decoder: FailureDecoder = decode_failure) -> Exception:
         if self._is_closed:
             return errors.ClosedError("Client is closed")

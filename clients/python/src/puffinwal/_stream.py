@@ -32,7 +32,7 @@ class Stream:
         self._call = connection.start_call(method_name, self._iterate_requests())
         threading.Thread(target=self._receive_responses, name=f"puffinwal-{method_name}", daemon=True).start()
 
-    def send_command(self, command: Command | None) -> None:
+    def send_command(self, command: object) -> None:
         self._commands.put(command)
 
     def start_request(self, command: Command, decode: Callable[[Any], Any] = lambda _: None) -> Future[Any]:

@@ -1,11 +1,10 @@
 """Writers, and the call that carries all writers of a client."""
 
 import time
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
-from queue import Empty
-from typing import NamedTuple, Self
+from typing import Self
 
 from puffinwal import errors
 from puffinwal import gateway_pb2 as pb
@@ -15,21 +14,33 @@ from puffinwal._stream import Stream
 
 MAX_BATCH_BYTES = 2 << 20
 MAX_BATCH_RECORD_COUNT = 1000
+_MAX_NAME_LENGTH = 255
 _RECORD_OVERHEAD_BYTES = 128
-# A request takes no further command once it has this size or count, so it is within the gateway's limits.
-_TARGET_REQUEST_BYTES = 1 << 20
-_MAX_COMMAND_COUNT = 4096
+_MAX_COMMAND_BYTES = 1100
+# A request takes no further command at this cost, so it has at most 4,096 commands and less than 4 MiB.
+_TARGET_REQUEST_BYTES = 4096 * _RECORD_OVERHEAD_BYTES
 
 
-class PendingAppend(NamedTuple):
-    sequence: int
-    cost_bytes: int
-    outcome: Future[int]
+class Append:
+    """A validated append. Its writer sets `sequence` when it accepts it."""
+
+    __slots__ = ("cost_bytes", "outcome", "payloads", "sequence", "writer_id")
+
+    def __init__(self, writer_id: int, payloads: Sequence[bytes]) -> None:
+        self.writer_id = writer_id
+        self.payloads = tuple(payloads)
+        self.cost_bytes = compute_cost_bytes(self.payloads)
+        self.sequence = -1
+        self.outcome: Future[int] = create_future()
 
 
 def compute_cost_bytes(payloads: Sequence[bytes]) -> int:
     """Validates an append, and returns its share of the writer's window."""
-    payload_bytes = sum(map(len, payloads))
+    payload_bytes = 0
+    for payload in payloads:
+        if not isinstance(payload, bytes):
+            raise TypeError(f"A payload must be bytes: type={type(payload).__name__}")
+        payload_bytes += len(payload)
     if not 1 <= len(payloads) <= MAX_BATCH_RECORD_COUNT or payload_bytes > MAX_BATCH_BYTES:
         raise ValueError(
             f"An append needs 1 to {MAX_BATCH_RECORD_COUNT} records and at most {MAX_BATCH_BYTES} bytes:"
@@ -45,7 +56,6 @@ class WriteStream(Stream):
         self.writers: dict[int, Writer] = {}
         self.max_pending_bytes = max_pending_bytes
         self.pending_bytes = 0
-        self._capacity_change: Future[None] | None = None
         super().__init__(connection, "Write")
 
     def start_open(self, log_name: str, fencing_token: int | None) -> Future["Writer"]:
@@ -55,36 +65,36 @@ class WriteStream(Stream):
                 self.writers[reply.opened.writer_id] = writer
             return writer
 
+        # The gateway validates the name, but a request beyond its size limit would stop every writer.
+        if len(log_name) > _MAX_NAME_LENGTH:
+            raise ValueError(f"A log name has at most {_MAX_NAME_LENGTH} bytes: length={len(log_name)}")
         request = pb.OpenWriter(log_name=log_name, fencing_token=fencing_token)
         return self.start_request(pb.WriteCommand(open=request), add_writer)
 
-    def get_capacity_change(self) -> Future[None]:
-        """Returns a future that completes after the next change of any writer. The caller holds the lock."""
-        if self._capacity_change is None:
-            self._capacity_change = create_future()
-        return self._capacity_change
-
-    def signal_capacity_change(self) -> None:
-        with self.lock:
-            change, self._capacity_change = self._capacity_change, None
-        if change is not None:
-            change.set_result(None)
-
     def _iterate_requests(self) -> Iterator[pb.WriteRequest]:
-        while True:
-            commands = [self._commands.get()]
+        commands = self._commands
+        while (command := commands.get()) is not None:
+            request = pb.WriteRequest()
             request_bytes = 0
-            while commands[-1] is not None and len(commands) < _MAX_COMMAND_COUNT:
-                request_bytes += commands[-1].ByteSize()
-                if request_bytes >= _TARGET_REQUEST_BYTES:
+            while command is not None:
+                if isinstance(command, Append):
+                    # A message that is built in place costs a third of one that is copied.
+                    message = request.commands.add()
+                    message.writer_id = command.writer_id
+                    append = message.append
+                    append.sequence = command.sequence
+                    append.payloads.extend(command.payloads)
+                    command.payloads = ()
+                    request_bytes += command.cost_bytes
+                else:
+                    request.commands.append(command)
+                    request_bytes += _MAX_COMMAND_BYTES
+                if request_bytes >= _TARGET_REQUEST_BYTES or commands.empty():
                     break
-                try:
-                    commands.append(self._commands.get_nowait())
-                except Empty:
-                    break
-            if commands[-1] is None:  # Only the end of the call sends it.
+                command = commands.get()
+            if command is None:  # Only the end of the call sends it.
                 return
-            yield pb.WriteRequest(commands=commands)
+            yield request
 
     def _handle_response(self, response: pb.WriteResponse) -> None:
         for reply in response.replies:
@@ -92,7 +102,6 @@ class WriteStream(Stream):
         for progress in response.progress:
             if writer := self.writers.get(progress.writer_id):
                 writer._handle_progress(progress)
-        self.signal_capacity_change()
 
     def _handle_end(self, cause: Exception) -> None:
         with self.lock:
@@ -126,7 +135,9 @@ class Writer:
         self._id = opened.writer_id
         self._window_bytes = opened.window_bytes
         self._next_sequence = opened.settled_end_sequence
-        self._pending: deque[PendingAppend] = deque()
+        self._pending: deque[Append] = deque()
+        self._waiting: OrderedDict[Append, None] = OrderedDict()
+        self._capacity_change: Future[None] | None = None
         self._pending_bytes = 0
         self._last_outcome: Future[int] = create_future()
         self._last_outcome.set_result(-1)
@@ -141,18 +152,17 @@ class Writer:
     def append_batch(self, payloads: Sequence[bytes], timeout: float | None = None) -> int:
         """Waits for capacity and then for the commit of an atomic batch, and returns its first sequence.
 
-        After `timeout` seconds it raises AppendNotAcceptedError or AppendPendingError.
+        Waiting batches are accepted in order. After `timeout` seconds it raises AppendNotAcceptedError or
+        AppendPendingError.
         """
-        deadline = compute_deadline(timeout)
+        append = self._offer_append(payloads)
         try:
-            while not isinstance(append := self._offer_append(payloads), PendingAppend):
-                append.result(compute_timeout(deadline))
+            return append.outcome.result(timeout)
         except TimeoutError:
-            raise self._create_not_accepted_error(timeout) from None
-        try:
-            return append.outcome.result(compute_timeout(deadline))
-        except TimeoutError:
-            raise errors.AppendPendingError(self.log_name, self.epoch, append.sequence, append.outcome) from None
+            raise self._create_timeout_error(append, timeout) from None
+        except BaseException:
+            self._withdraw_append(append)
+            raise
 
     def submit_record(self, payload: bytes) -> Future[int]:
         """Like `submit_batch`, for one record."""
@@ -163,17 +173,19 @@ class Writer:
 
         Raises BackpressureError if it has no capacity, and AppendRejectedError if the writer has stopped.
         """
-        cost_bytes = compute_cost_bytes(payloads)
+        append = Append(self._id, payloads)
         with self._stream.lock:
-            if refusal := self._find_refusal(cost_bytes):
+            self._check_running()
+            if refusal := self._find_refusal(append.cost_bytes):
                 raise refusal
-            return self._accept_append(payloads, cost_bytes).outcome
+            self._accept_append(append)
+        return append.outcome
 
     def wait_for_capacity(self, payloads: Sequence[bytes], timeout: float | None = None) -> None:
         """Waits until `payloads` would be accepted or the writer has stopped, or raises TimeoutError."""
-        deadline = compute_deadline(timeout)
+        deadline = None if timeout is None else time.monotonic() + timeout
         while change := self._find_capacity_wait(payloads):
-            change.result(compute_timeout(deadline))
+            change.result(None if deadline is None else deadline - time.monotonic())
 
     def wait_for_commit(self, timeout: float | None = None) -> None:
         """Waits for all accepted appends. Raises the error of the first that is not committed, or TimeoutError."""
@@ -245,29 +257,52 @@ class Writer:
 
         return transform_future(self._stream.start_request(command), get_result)
 
-    def _offer_append(self, payloads: Sequence[bytes]) -> PendingAppend | Future[None]:
-        """Returns the accepted append, or a future after which the caller offers it again."""
-        cost_bytes = compute_cost_bytes(payloads)
+    def _offer_append(self, payloads: Sequence[bytes]) -> Append:
+        """Returns an append that is accepted, or waits for that until it is withdrawn."""
+        append = Append(self._id, payloads)
         with self._stream.lock:
-            if self._find_refusal(cost_bytes):
-                return self._stream.get_capacity_change()
-            return self._accept_append(payloads, cost_bytes)
+            self._check_running()
+            self._waiting[append] = None
+            self._accept_waiting_appends()
+        return append
 
-    def _find_capacity_wait(self, payloads: Sequence[bytes]) -> Future[None] | None:
-        cost_bytes = compute_cost_bytes(payloads)
+    def _withdraw_append(self, append: Append) -> bool:
+        """Returns False if it was accepted."""
         with self._stream.lock:
-            return self._stream.get_capacity_change() if self._find_refusal(cost_bytes) else None
+            self._waiting.pop(append, None)
+            self._accept_waiting_appends()
+            return append.sequence < 0
 
-    def _create_not_accepted_error(self, timeout: float | None) -> Exception:
+    def _create_timeout_error(self, append: Append, timeout: float | None) -> Exception:
+        if not self._withdraw_append(append):
+            return errors.AppendPendingError(self.log_name, self.epoch, append.sequence, append.outcome)
         return errors.AppendNotAcceptedError(
             f"Append was not accepted: log={self.log_name} timeout={timeout}"
             f" is_storage_full={self._storage_failure is not None}. The record may be submitted again."
         )
 
-    def _find_refusal(self, cost_bytes: int) -> Exception | None:
-        stream = self._stream
+    def _find_capacity_wait(self, payloads: Sequence[bytes]) -> Future[None] | None:
+        """Returns a future of this writer's next progress, unless `payloads` need not wait."""
+        cost_bytes = compute_cost_bytes(payloads)
+        with self._stream.lock:
+            if self._stop_cause is not None or not self._find_refusal(cost_bytes):
+                return None
+            self._capacity_change = self._capacity_change or create_future()
+            return self._capacity_change
+
+    def _signal_capacity_change(self) -> None:
+        with self._stream.lock:
+            change, self._capacity_change = self._capacity_change, None
+        if change is not None:
+            change.set_result(None)
+
+    def _check_running(self) -> None:
         if self._stop_cause is not None:
-            return None
+            raise errors.AppendRejectedError(self._stop_cause)
+
+    def _find_refusal(self, cost_bytes: int) -> Exception | None:
+        """Every refusal can end with this writer's own progress."""
+        stream = self._stream
         if self._storage_failure is not None:
             return decode_failure(self._storage_failure)
         if self._pending_bytes + cost_bytes > self._window_bytes:
@@ -279,20 +314,20 @@ class Writer:
             )
         return None
 
-    def _accept_append(self, payloads: Sequence[bytes], cost_bytes: int) -> PendingAppend:
-        if self._stop_cause is not None:
-            raise errors.AppendRejectedError(self._stop_cause)
-        command = pb.WriteCommand(writer_id=self._id, append=pb.Append(sequence=self._next_sequence, payloads=payloads))
-        append = PendingAppend(self._next_sequence, cost_bytes, create_future())
-        self._next_sequence += len(payloads)
-        self._pending.append(append)
-        self._pending_bytes += cost_bytes
-        self._stream.pending_bytes += cost_bytes
-        self._last_outcome = append.outcome
-        self._stream.send_command(command)
-        return append
+    def _accept_waiting_appends(self) -> None:
+        while self._waiting and not self._find_refusal(next(iter(self._waiting)).cost_bytes):
+            self._accept_append(self._waiting.popitem(last=False)[0])
 
-    def _take_appends(self, end_sequence: int) -> list[PendingAppend]:
+    def _accept_append(self, append: Append) -> None:
+        append.sequence = self._next_sequence
+        self._next_sequence += len(append.payloads)
+        self._pending.append(append)
+        self._pending_bytes += append.cost_bytes
+        self._stream.pending_bytes += append.cost_bytes
+        self._last_outcome = append.outcome
+        self._stream.send_command(append)
+
+    def _take_appends(self, end_sequence: int) -> list[Append]:
         appends = []
         while self._pending and self._pending[0].sequence < end_sequence:
             append = self._pending.popleft()
@@ -302,16 +337,21 @@ class Writer:
         return appends
 
     def _handle_progress(self, progress: pb.WriterProgress) -> None:
-        is_storage_full = progress.backpressure.code in (pb.Failure.STORAGE_FULL, pb.Failure.QUOTA_EXCEEDED)
+        is_storage_full = progress.HasField("backpressure") and progress.backpressure.code != pb.Failure.QUEUE_FULL
+        has_stopped = progress.HasField("stop")
         with self._stream.lock:
             self.committed_end_sequence = progress.committed_end_sequence
             self.last_timestamp_millis = progress.last_timestamp_millis
             self._storage_failure = progress.backpressure if is_storage_full else None
-            committed_appends = self._take_appends(progress.committed_end_sequence)
+            committed_appends = self._take_appends(self.committed_end_sequence)
+            if self._waiting and not has_stopped:
+                self._accept_waiting_appends()
         for append in committed_appends:
             append.outcome.set_result(append.sequence)
-        if progress.HasField("stop"):
+        if has_stopped:
             self._stop_writer(decode_failure(progress.stop.cause), progress.stop.rejected_start_sequence)
+        elif self._capacity_change is not None:
+            self._signal_capacity_change()
 
     def _stop_writer(self, cause: Exception, rejected_start_sequence: int | None = None) -> bool:
         """Returns False if it had stopped. Only the gateway can state that a pending append is rejected."""
@@ -321,6 +361,7 @@ class Writer:
             self._stop_cause = cause
             del self._stream.writers[self._id]
             appends = self._take_appends(self._next_sequence)
+            waiting_appends, self._waiting = self._waiting, OrderedDict()
         for append in appends:
             error: Exception
             if rejected_start_sequence is not None and append.sequence >= rejected_start_sequence:
@@ -329,14 +370,8 @@ class Writer:
                 error = errors.OutcomeUnknownError(self.log_name, self.epoch, append.sequence, cause)
             self._first_append_error = self._first_append_error or error
             append.outcome.set_exception(error)
+        for append in waiting_appends:
+            append.outcome.set_exception(errors.AppendRejectedError(cause))
         self.termination.set_result(cause)
-        self._stream.signal_capacity_change()
+        self._signal_capacity_change()
         return True
-
-
-def compute_deadline(timeout: float | None) -> float | None:
-    return None if timeout is None else time.monotonic() + timeout
-
-
-def compute_timeout(deadline: float | None) -> float | None:
-    return None if deadline is None else max(0.0, deadline - time.monotonic())

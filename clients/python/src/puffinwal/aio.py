@@ -11,9 +11,10 @@ from contextlib import suppress
 from typing import Any, Self, TypeVar, cast
 
 from puffinwal import _client, _reader, _writer
+from puffinwal._asyncio_futures import wrap_future
 from puffinwal._consumer import ConsumeStream
-from puffinwal._records import AppendOutcome, ConsumerEvent, LogPage, LogRange, LogRecord
-from puffinwal.errors import AppendPendingError, ClosedError
+from puffinwal._records import AppendOutcome, ConsumerCursor, ConsumerEvent, LogPage, LogRange, LogRecord, SlotAssigned
+from puffinwal.errors import ClosedError
 
 __all__ = ["Client", "Consumer", "ConsumerGroup", "PageIterator", "Reader", "Writer"]
 
@@ -36,7 +37,7 @@ class PageIterator:
             if self._executor is None:
                 raise ClosedError("Read is closed")
             self._next_page = self._executor.submit(next, self._pages, None)
-        page = await asyncio.shield(asyncio.wrap_future(self._next_page))
+        page = await wrap_future(self._next_page)
         if page is None:
             self.close()
             raise StopAsyncIteration
@@ -67,7 +68,10 @@ class Reader:
         self._reader = reader
 
     async def get_range(self) -> LogRange:
-        return await asyncio.wrap_future(self._reader._start_get_range())
+        return await wrap_future(self._reader._start_get_range())
+
+    async def find_sequence(self, timestamp_millis: int) -> int:
+        return await wrap_future(self._reader._start_find_sequence(timestamp_millis))
 
     def replay_records(self, start_sequence: int, end_sequence: int | None = None) -> PageIterator:
         return PageIterator(self._reader.replay_records(start_sequence, end_sequence))
@@ -94,54 +98,55 @@ class Writer:
 
     @property
     def termination(self) -> asyncio.Future[Exception]:
-        return asyncio.wrap_future(self._writer.termination)
+        return wrap_future(self._writer.termination)
 
     async def append_record(self, payload: bytes, timeout: float | None = None) -> int:
         return await self.append_batch((payload,), timeout)
 
     async def append_batch(self, payloads: Sequence[bytes], timeout: float | None = None) -> int:
         """Prefer `timeout` to a cancellation, because its error tells whether the batch was accepted."""
-        append = None
+        append = self._writer._offer_append(payloads)
         try:
+            if timeout is None:
+                return await wrap_future(append.outcome)
             async with asyncio.timeout(timeout):
-                while not isinstance(append := self._writer._offer_append(payloads), _writer.PendingAppend):
-                    await asyncio.wrap_future(append)
-                return await asyncio.wrap_future(append.outcome)
+                return await wrap_future(append.outcome)
         except TimeoutError:
-            if isinstance(append, _writer.PendingAppend):
-                raise AppendPendingError(self.log_name, self.epoch, append.sequence, append.outcome) from None
-            raise self._writer._create_not_accepted_error(timeout) from None
+            raise self._writer._create_timeout_error(append, timeout) from None
+        except asyncio.CancelledError:
+            self._writer._withdraw_append(append)
+            raise
 
     def submit_record(self, payload: bytes) -> asyncio.Future[int]:
         return self.submit_batch((payload,))
 
     def submit_batch(self, payloads: Sequence[bytes]) -> asyncio.Future[int]:
-        loop = asyncio.get_running_loop()
-        return asyncio.wrap_future(self._writer.submit_batch(payloads), loop=loop)
+        loop = asyncio.get_running_loop()  # Without one, the batch must not be accepted.
+        return wrap_future(self._writer.submit_batch(payloads), loop)
 
     async def wait_for_capacity(self, payloads: Sequence[bytes]) -> None:
         while change := self._writer._find_capacity_wait(payloads):
-            await asyncio.wrap_future(change)
+            await wrap_future(change)
 
     async def wait_for_commit(self) -> None:
-        await asyncio.wrap_future(self._writer._start_commit_wait())
+        await wrap_future(self._writer._start_commit_wait())
 
     def replay_records(self, start_sequence: int) -> PageIterator:
         return PageIterator(self._writer.replay_records(start_sequence))
 
     async def verify_ownership(self) -> None:
-        await asyncio.wrap_future(self._writer._start_verify())
+        await wrap_future(self._writer._start_verify())
 
     async def truncate_log(self, start_sequence: int) -> None:
-        await asyncio.wrap_future(self._writer._start_truncate(start_sequence))
+        await wrap_future(self._writer._start_truncate(start_sequence))
 
     async def raise_timestamp(self, min_timestamp_millis: int) -> None:
-        await asyncio.wrap_future(self._writer._start_raise_timestamp(min_timestamp_millis))
+        await wrap_future(self._writer._start_raise_timestamp(min_timestamp_millis))
 
     async def delete_log(self) -> None:
         await self.wait_for_commit()
         async with self:
-            await asyncio.wrap_future(self._writer._start_delete())
+            await wrap_future(self._writer._start_delete())
 
     def close(self) -> None:
         self._writer.close()
@@ -158,7 +163,7 @@ class _ConsumerInstance:
         self._stream = stream
 
     async def close(self) -> None:
-        await asyncio.wrap_future(self._stream.start_close())
+        await wrap_future(self._stream.start_close())
 
     async def __aenter__(self) -> Self:
         return self
@@ -169,7 +174,7 @@ class _ConsumerInstance:
     async def _poll_events(self, max_wait: float) -> list[ConsumerEvent]:
         poll = self._stream.start_poll(max_wait)
         with suppress(Exception):  # take_events raises it.
-            await asyncio.wrap_future(poll)
+            await wrap_future(poll)
         return self._stream.take_events()
 
 
@@ -178,7 +183,7 @@ class Consumer(_ConsumerInstance):
         return cast(list[LogPage], await self._poll_events(max_wait))
 
     def commit_pages(self, pages: Iterable[LogPage]) -> asyncio.Future[None]:
-        return asyncio.wrap_future(self._stream.start_commit(pages))
+        return wrap_future(self._stream.start_commit(pages))
 
 
 class ConsumerGroup(_ConsumerInstance):
@@ -186,7 +191,10 @@ class ConsumerGroup(_ConsumerInstance):
         return await self._poll_events(max_wait)
 
     def commit_events(self, events: Iterable[ConsumerEvent]) -> asyncio.Future[None]:
-        return asyncio.wrap_future(self._stream.start_commit(events))
+        return wrap_future(self._stream.start_commit(events))
+
+    async def restart_slot(self, assignment: SlotAssigned, used_epoch: int = 0) -> None:
+        await wrap_future(self._stream.start_restart(assignment, used_epoch))
 
 
 class Client:
@@ -207,7 +215,16 @@ class Client:
         return Reader(self._client.open_reader(log_name))
 
     async def resolve_append(self, log_name: str, epoch: int, sequence: int) -> AppendOutcome:
-        return await asyncio.wrap_future(self._client._start_resolve(log_name, epoch, sequence))
+        return await wrap_future(self._client._start_resolve(log_name, epoch, sequence))
+
+    async def list_logs(self, log_prefix: str) -> list[str]:
+        return await asyncio.to_thread(self._client.list_logs, log_prefix)
+
+    async def list_consumer_cursors(self, consumer_name: str) -> list[ConsumerCursor]:
+        return await asyncio.to_thread(self._client.list_consumer_cursors, consumer_name)
+
+    async def drop_consumer(self, consumer_name: str) -> None:
+        await wrap_future(self._client._start_drop(consumer_name))
 
     async def open_consumer(self, consumer_name: str, log_prefix: str) -> Consumer:
         future = self._client._start_consumer(consumer_name, log_prefix, None)
@@ -221,8 +238,9 @@ class Client:
         member_name: str | None = None,
         rebalance_delay: float | None = None,
         poll_timeout: float | None = None,
+        change_interval: float | None = None,
     ) -> ConsumerGroup:
-        options = _client.encode_group_options(member_name, rebalance_delay, poll_timeout)
+        options = _client.encode_group_options(member_name, rebalance_delay, poll_timeout, change_interval)
         future = self._client._start_consumer(consumer_name, log_prefix, options)
         return ConsumerGroup(await _wait_for_open(future, ConsumeStream.start_close))
 
@@ -238,7 +256,7 @@ class Client:
 
 async def _wait_for_open(future: Future[T], close_result: Callable[[T], Any]) -> T:
     try:
-        return await asyncio.wrap_future(future)
+        return await wrap_future(future)
     except asyncio.CancelledError:
         future.add_done_callback(lambda done: done.exception() or close_result(done.result()))
         raise

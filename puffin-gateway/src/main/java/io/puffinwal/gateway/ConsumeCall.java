@@ -1,19 +1,18 @@
 package io.puffinwal.gateway;
 
 import io.grpc.stub.StreamObserver;
-import io.puffinwal.client.LogChange;
+import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.SlotAssigned;
-import io.puffinwal.client.SlotProgress;
-import io.puffinwal.client.SlotRevoked;
 import io.puffinwal.gateway.v1.CommitRecords;
 import io.puffinwal.gateway.v1.ConsumeRequest;
 import io.puffinwal.gateway.v1.ConsumeResponse;
 import io.puffinwal.gateway.v1.ConsumerEvent;
 import io.puffinwal.gateway.v1.OpenConsumer;
 import io.puffinwal.gateway.v1.ProcessedRecord;
+import io.puffinwal.gateway.v1.RestartSlot;
 import io.puffinwal.gateway.v1.SlotAssignment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +30,8 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
 
   /** An estimate of the client's memory for one such cursor. */
   private static final long CURSOR_BYTES = 512;
+
+  private static final long MAX_TOKEN = 1L << 62;
 
   private final PuffinClient client;
 
@@ -59,6 +60,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
       case OPEN -> openConsumer(requestId, request.getOpen());
       case POLL -> pollEvents(requestId, Duration.ofMillis(request.getPoll().getMaxWaitMillis()));
       case COMMIT -> commitRecords(requestId, request.getCommit());
+      case RESTART_SLOT -> restartSlot(requestId, request.getRestartSlot());
       case OPERATION_NOT_SET ->
           throw new IllegalArgumentException(
               "The request has no known operation: requestId=" + requestId);
@@ -123,7 +125,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
         (polledEvents, failure) -> {
           isPollPending = false;
           if (failure == null) {
-            polledEvents.forEach(this::addEvent);
+            polledEvents.forEach(event -> Events.encodeEvent(event).forEach(events::addMessage));
             sendEvents(requestId);
           } else {
             sendResponse(createResponse(requestId, failure));
@@ -143,6 +145,20 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
           pendingOperationCount--;
           sendResponse(createResponse(requestId, failure));
         });
+  }
+
+  private void restartSlot(long requestId, RestartSlot restart) {
+    ConsumerInstance consumer = requireInstance(requestId);
+    SlotAssignment assignment = restart.getAssignment();
+    int slot = assignment.getSlot();
+    long usedEpoch = restart.getUsedEpoch();
+    if (slot < 0 || slot >= EventConsumer.SLOT_COUNT || usedEpoch < 0 || usedEpoch >= MAX_TOKEN) {
+      throw new IllegalArgumentException(
+          "A slot is from 0 to 63, and an epoch below 2^62: slot=%d usedEpoch=%d"
+              .formatted(slot, usedEpoch));
+    }
+    consumer.slotRestarter().accept(new SlotAssigned(slot, assignment.getToken()), usedEpoch);
+    sendResponse(createResponse(requestId, null));
   }
 
   private void closeConsumer() {
@@ -167,21 +183,6 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
     return instance;
   }
 
-  private void addEvent(io.puffinwal.client.ConsumerEvent event) {
-    ConsumerEvent.Builder message = ConsumerEvent.newBuilder();
-    switch (event) {
-      case LogPage(String logName, List<LogRecord> records) ->
-          Pages.encodePages(logName, records)
-              .forEach(page -> events.addMessage(message.setPage(page).build()));
-      case SlotAssigned(int slot, long token) ->
-          events.addMessage(message.setSlotAssigned(encodeAssignment(slot, token)).build());
-      case SlotRevoked(int slot, long token) ->
-          events.addMessage(message.setSlotRevoked(encodeAssignment(slot, token)).build());
-      case LogChange _, SlotProgress _ ->
-          throw new IllegalStateException("No option has requested this event: event=" + event);
-    }
-  }
-
   private void sendEvents(long requestId) {
     ConsumeResponse.Builder response = createResponse(requestId, null);
     int responseBytes = 0;
@@ -204,10 +205,6 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
       long requestId, @Nullable Throwable failure) {
     ConsumeResponse.Builder response = ConsumeResponse.newBuilder().setRequestId(requestId);
     return failure == null ? response : response.setFailure(Failures.encodeFailure(failure));
-  }
-
-  private static SlotAssignment encodeAssignment(int slot, long token) {
-    return SlotAssignment.newBuilder().setSlot(slot).setToken(token).build();
   }
 
   /** A commit uses only a page's end, so each page has one record without a payload. */

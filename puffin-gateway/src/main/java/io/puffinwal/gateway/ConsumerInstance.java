@@ -1,8 +1,10 @@
 package io.puffinwal.gateway;
 
 import io.puffinwal.client.ConsumerEvent;
+import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.SlotAssigned;
 import io.puffinwal.gateway.v1.GroupOptions;
 import io.puffinwal.gateway.v1.OpenConsumer;
 import io.puffinwal.ownership.ConsumerGroup;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The operations that a single consumer and a member of a consumer group have in common.
@@ -20,6 +23,7 @@ import java.util.function.Function;
 record ConsumerInstance(
     Function<Duration, CompletableFuture<? extends List<? extends ConsumerEvent>>> poller,
     Function<List<LogPage>, CompletableFuture<Void>> committer,
+    ObjLongConsumer<SlotAssigned> slotRestarter,
     Runnable closer) {
 
   static CompletableFuture<ConsumerInstance> openInstance(PuffinClient client, OpenConsumer open) {
@@ -29,7 +33,12 @@ record ConsumerInstance(
           .thenApply(
               consumer ->
                   new ConsumerInstance(
-                      consumer::pollPages, consumer::commitPages, consumer::close));
+                      consumer::pollPages,
+                      consumer::commitPages,
+                      (_, _) -> {
+                        throw new IllegalArgumentException("Only a group can restart a slot");
+                      },
+                      consumer::close));
     }
     GroupOptions options = open.getGroup();
     ConsumerGroupBuilder builder =
@@ -43,9 +52,15 @@ record ConsumerInstance(
     if (options.hasPollTimeoutMillis()) {
       builder.setPollTimeout(Duration.ofMillis(options.getPollTimeoutMillis()));
     }
+    if (options.hasChangeIntervalMillis()) {
+      Duration interval = Duration.ofMillis(options.getChangeIntervalMillis());
+      builder.setOptions(ConsumerOptions.DEFAULT.withLogChanges(interval));
+    }
     return builder
         .joinGroup()
         .thenApply(
-            group -> new ConsumerInstance(group::pollEvents, group::commitEvents, group::close));
+            group ->
+                new ConsumerInstance(
+                    group::pollEvents, group::commitEvents, group::restartSlot, group::close));
   }
 }

@@ -3,12 +3,21 @@ package io.puffinwal.gateway;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.gateway.v1.ConsumeRequest;
 import io.puffinwal.gateway.v1.ConsumeResponse;
+import io.puffinwal.gateway.v1.DropConsumerRequest;
+import io.puffinwal.gateway.v1.DropConsumerResponse;
+import io.puffinwal.gateway.v1.FindSequenceRequest;
+import io.puffinwal.gateway.v1.FindSequenceResponse;
 import io.puffinwal.gateway.v1.GatewayGrpc;
 import io.puffinwal.gateway.v1.GetRangeRequest;
+import io.puffinwal.gateway.v1.ListCursorsRequest;
+import io.puffinwal.gateway.v1.ListCursorsResponse;
+import io.puffinwal.gateway.v1.ListLogsRequest;
+import io.puffinwal.gateway.v1.ListLogsResponse;
 import io.puffinwal.gateway.v1.LogPage;
 import io.puffinwal.gateway.v1.LogRange;
 import io.puffinwal.gateway.v1.ReadRecordsRequest;
@@ -17,6 +26,8 @@ import io.puffinwal.gateway.v1.ResolveAppendResponse;
 import io.puffinwal.gateway.v1.ResolveAppendResponse.Outcome;
 import io.puffinwal.gateway.v1.WriteRequest;
 import io.puffinwal.gateway.v1.WriteResponse;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -73,6 +84,60 @@ final class GatewayService extends GatewayGrpc.GatewayImplBase {
                 .openReader(request.getLogName())
                 .getRange()
                 .thenApply(GatewayService::encodeRange));
+  }
+
+  @Override
+  public void findSequence(
+      FindSequenceRequest request, StreamObserver<FindSequenceResponse> observer) {
+    Instant time = Instant.ofEpochMilli(request.getTimestampMillis());
+    answerCall(
+        observer,
+        () ->
+            client
+                .openReader(request.getLogName())
+                .findSequence(time)
+                .thenApply(found -> FindSequenceResponse.newBuilder().setSequence(found).build()));
+  }
+
+  @Override
+  public void listLogs(ListLogsRequest request, StreamObserver<ListLogsResponse> observer) {
+    new ListCall<>(observer)
+        .startListing(
+            () -> client.listLogs(request.getLogPrefix()),
+            names -> ListLogsResponse.newBuilder().addAllLogNames(names).build());
+  }
+
+  @Override
+  public void listCursors(
+      ListCursorsRequest request, StreamObserver<ListCursorsResponse> observer) {
+    new ListCall<>(observer)
+        .startListing(
+            () -> client.listConsumerCursors(request.getConsumerName()),
+            GatewayService::encodeCursors);
+  }
+
+  @Override
+  public void dropConsumer(
+      DropConsumerRequest request, StreamObserver<DropConsumerResponse> observer) {
+    answerCall(
+        observer,
+        () ->
+            client
+                .dropConsumer(request.getConsumerName())
+                .thenApply(_ -> DropConsumerResponse.getDefaultInstance()));
+  }
+
+  private static ListCursorsResponse encodeCursors(List<ConsumerCursor> cursors) {
+    ListCursorsResponse.Builder response = ListCursorsResponse.newBuilder();
+    for (ConsumerCursor cursor : cursors) {
+      response
+          .addCursorsBuilder()
+          .setLogName(cursor.logName())
+          .setSequence(cursor.sequence())
+          .setTruncationPoint(cursor.truncationPoint())
+          .setEndSequence(cursor.endSequence());
+    }
+    return response.build();
   }
 
   private static ResolveAppendResponse encodeOutcome(AppendOutcome outcome) {

@@ -40,7 +40,7 @@ final class ReadCall extends StreamingCall<LogPage> implements Flow.Subscriber<L
         () -> {
           isAwaitingPage = false;
           if (!hasEnded()) {
-            Pages.encodePages(logName, records).forEach(pages::addMessage);
+            Events.encodePages(logName, records).forEach(pages::addMessage);
             advanceCall();
           }
         });
