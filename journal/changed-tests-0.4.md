@@ -176,5 +176,5 @@ A reviewer (a model) who had not written them compared three changed tests with 
 | Change | Verdict |
 |---|---|
 | The lost majority waits until every thread of the two zones has stopped | As strict. It pauses the same processes with the same signal, and no assertion or timeout changed. The old form could send an append before the fault had begun, which a correct system then committed |
-| An oversized request expects INVALID_ARGUMENT with its size, instead of RESOURCE_EXHAUSTED | **Not verifiable, and weaker above 16 MiB.** The change precedes the first commit, so only its author's [notes](gateway.md) describe the old form. At 4 MiB the new one is as strict. But the product only moved the unexplained CANCELLED to 16 MiB, which no test sent |
-| The write stream's flow control checks that a later command has not run | Stricter for its subject: it fails if the gateway both sends and reads without regard to the caller, which the old one passed. Removing only the check before a read passes, and rightly, because the limit on replies then stops the reading. **It lost two checks:** that another caller's *appends* commit meanwhile, and that the transport accepts a limited number of bytes |
+| An oversized request expects INVALID_ARGUMENT with its size, instead of RESOURCE_EXHAUSTED | **Not verifiable, and weaker above 16 MiB.** The change precedes the first commit, so only its author's [notes](gateway.md) describe the old form. At 4 MiB the new one is as strict. But the product only moved the unexplained CANCELLED to 16 MiB, which no test sent. Every size now gets the status, and a test sends 40 MiB to each method |
+| The write stream's flow control checks that a later command has not run | Stricter for its subject: it fails if the gateway both sends and reads without regard to the caller, which the old one passed. Removing only the check before a read passes, and rightly, because the limit on replies then stops the reading. **It lost two checks:** that another caller's *appends* commit meanwhile, and that the transport accepts a limited number of bytes. Both are restored |

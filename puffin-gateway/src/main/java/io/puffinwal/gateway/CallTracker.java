@@ -3,6 +3,7 @@ package io.puffinwal.gateway;
 import io.grpc.Context;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -206,16 +207,24 @@ final class CallTracker extends ServerStreamTracer {
     }
   }
 
-  /** A status waits behind the unsent responses, so only a reset releases those. */
+  /** A status waits behind the unsent responses, so only a written reset releases those. */
   private void abortCall(Throwable cause) {
+    long byteCount = chargedBytes;
     failCall(cause);
-    if (!connection.channel().isWritable()) {
-      // The peer does not read its socket, so a reset would wait too.
-      var _ = connection.close();
-    } else {
-      // gRPC resets the stream of a call that has timed out. The status leaves first, if it can.
-      executeTask(
-          () -> Objects.requireNonNull(context).cancel(new TimeoutException(cause.getMessage())));
+    if (!memory.addResettingBytes(byteCount) && !connection.channel().isWritable()) {
+      var _ = connection.close(); // The peer does not read its socket.
     }
+    // Each task follows the write that gRPC has queued before it: the status, then the reset.
+    executeTask(
+        () -> {
+          // gRPC resets the stream of a call that has timed out.
+          Objects.requireNonNull(context).cancel(new TimeoutException(cause.getMessage()));
+          executeTask(() -> runAfterWrites(() -> memory.addResettingBytes(-byteCount)));
+        });
+  }
+
+  /** Also runs {@code action} if the connection closes first. */
+  private void runAfterWrites(Runnable action) {
+    var _ = connection.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> action.run());
   }
 }

@@ -15,8 +15,10 @@ import io.puffinwal.gateway.v1.ProcessedRecord;
 import io.puffinwal.gateway.v1.RestartSlot;
 import io.puffinwal.gateway.v1.SlotAssignment;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +38,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
   private final PuffinClient client;
 
   /** The part of the consumer's last poll that did not fit in a response. */
-  private final MessageQueue<ConsumerEvent> events =
-      new MessageQueue<>(event -> event.getPage().getRecordsCount());
+  private final Queue<ConsumerEvent> events = new ArrayDeque<>();
 
   private @Nullable ConsumerInstance instance;
   private boolean hasRequestedOpen;
@@ -81,14 +82,15 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
     }
   }
 
+  /** The limit on consumers covers the events, so that a backlog never evicts a consumer. */
   @Override
   public long getHeldBytes() {
-    return events.getHeldBytes() + pendingCursorCount * CURSOR_BYTES;
+    return pendingCursorCount * CURSOR_BYTES;
   }
 
   @Override
   void releaseResources() {
-    events.clearMessages();
+    events.clear();
     closeConsumer();
   }
 
@@ -125,7 +127,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
         (polledEvents, failure) -> {
           isPollPending = false;
           if (failure == null) {
-            polledEvents.forEach(event -> Events.encodeEvent(event).forEach(events::addMessage));
+            polledEvents.forEach(event -> events.addAll(Events.encodeEvent(event)));
             sendEvents(requestId);
           } else {
             sendResponse(createResponse(requestId, failure));
@@ -187,7 +189,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
     ConsumeResponse.Builder response = createResponse(requestId, null);
     int responseBytes = 0;
     while (responseBytes < TARGET_RESPONSE_BYTES && !events.isEmpty()) {
-      ConsumerEvent event = events.removeMessage();
+      ConsumerEvent event = events.remove();
       response.addEvents(event);
       responseBytes += event.getSerializedSize();
     }

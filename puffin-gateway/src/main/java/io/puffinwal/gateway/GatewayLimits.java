@@ -19,12 +19,12 @@ public record GatewayLimits(
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** A page has at most a quarter of this size, or one batch. */
-  private static final int READ_AHEAD_BYTES = 1 << 20;
+  private static final int READ_AHEAD_BYTES = 512 << 10;
 
-  /** The client buffers up to this much for a consumer, which the gateway cannot observe. */
-  private static final long CONSUMER_BYTES = 32L * READ_AHEAD_BYTES;
+  /** The client's buffer for a consumer, and as much that the gateway has polled from it. */
+  private static final long CONSUMER_BYTES = 2 * 32L * READ_AHEAD_BYTES;
 
-  /** An estimate for an idle writer, in the client and the gateway together. */
+  /** Twice the measured size of an idle writer, in the client and the gateway together. */
   private static final long WRITER_BYTES = 4 << 10;
 
   /**

@@ -56,6 +56,7 @@ final class MemoryBudget {
   private final Set<Account> chargedAccounts = new HashSet<>();
   private long usedBytes;
   private long evictionCount;
+  private long resettingBytes;
 
   MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -67,6 +68,15 @@ final class MemoryBudget {
 
   synchronized long getEvictionCount() {
     return evictionCount;
+  }
+
+  /**
+   * Changes the memory of evicted calls whose reset is not written yet. Returns false if that
+   * exceeds a further quarter of the limit.
+   */
+  synchronized boolean addResettingBytes(long byteCount) {
+    resettingBytes += byteCount;
+    return resettingBytes <= limitBytes / 4;
   }
 
   /** Returns the cause that an evicted call reports. */

@@ -91,7 +91,7 @@ class SharedLimitsTest extends GatewayFixture {
   @Test
   void stalledReadsShareOneLimitAndDoNotStopAnotherCaller() throws Exception {
     appendLargeRecords(4);
-    var otherTail = startTail(createChannel());
+    var earlierTail = startTail(createChannel());
     waitUntil(() -> server.getMetrics().memoryBytes() >= 2 * MIB);
 
     List<TestStream<ReadRecordsRequest, LogPage>> tails = new ArrayList<>();
@@ -100,29 +100,35 @@ class SharedLimitsTest extends GatewayFixture {
     }
 
     // Eight pages fit. The streams close only because the gateway discards their unsent pages.
-    waitUntil(() -> server.getMetrics().evictionCount() >= 23);
-    waitUntil(() -> server.getMetrics().streamCount() <= 8);
+    waitUntil(() -> server.getMetrics().evictionCount() == 23);
+    waitUntil(() -> server.getMetrics().streamCount() == 8);
     assertThat(server.getMetrics().memoryBytes()).isLessThanOrEqualTo(getLimits().maxMemoryBytes());
-    for (int sequence = 0; sequence < 4; sequence++) {
-      assertThat(otherTail.takeResponse().getRecords(0).getSequence()).isEqualTo(sequence);
+    long evictionCount = server.getMetrics().evictionCount();
+    var laterTail = startTail(createChannel());
+    waitUntil(() -> server.getMetrics().evictionCount() > evictionCount);
+    for (var tail : List.of(earlierTail, laterTail)) {
+      for (int sequence = 0; sequence < 4; sequence++) {
+        assertThat(tail.takeResponse().getRecords(0).getSequence()).isEqualTo(sequence);
+      }
     }
     tails.forEach(tail -> tail.call.cancel("The test has ended", null));
     waitUntil(() -> server.getMetrics().memoryBytes() == 0);
   }
 
   @Test
-  void consumersHaveACountAndTheirUnpolledEventsAreCharged() throws Exception {
+  void consumersHaveACountAndTheirUnsentResponsesAreCharged() throws Exception {
     appendLargeRecords(4);
     var consumer = openConsumer();
     consumer.takeResponse();
     openConsumer().takeResponse();
     assertThat(openConsumer().waitForStatus().getDescription()).contains("maxConsumerCount=2");
 
-    waitUntil(() -> client.getMetrics().readRecordCount() >= 8);
     consumer.call.sendMessage(
-        ConsumeRequest.newBuilder().setPoll(PollEvents.getDefaultInstance()).build());
+        ConsumeRequest.newBuilder()
+            .setPoll(PollEvents.newBuilder().setMaxWaitMillis(60_000))
+            .build());
 
-    waitUntil(() -> server.getMetrics().memoryBytes() >= 4 * MIB);
+    waitUntil(() -> server.getMetrics().memoryBytes() >= 2 * MIB);
     consumer.call.cancel("The caller has vanished", null);
     waitUntil(() -> server.getMetrics().consumerCount() == 1);
     assertThat(server.getMetrics().memoryBytes()).isZero();
