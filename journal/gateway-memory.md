@@ -51,4 +51,5 @@ Not charged: the objects of the one request that each event loop is parsing. A r
 
 ## Tests
 
-MUTATIONS
+`SharedLimitsTest` gives each caller a connection. If the newest charge is evicted instead of the largest connection's, as the old queue did, its three tests of isolation fail. They also fail without evictions,
+and a fourth if a cancellation releases the call's count. One test of the conformance suite pauses a process with 300 tails beside a gateway with a heap of 256 MiB.

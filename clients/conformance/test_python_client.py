@@ -1,6 +1,8 @@
 """The parts of the Python package that other clients lack, and the examples."""
 
 import asyncio
+import math
+import pickle
 import struct
 import subprocess
 import sys
@@ -30,10 +32,11 @@ def test_timeouts_tell_pending_from_not_accepted(cluster, gateway, client, log_n
                     writer.append_record(LARGE_PAYLOAD, timeout=0.1)
                 with pytest.raises(puffinwal.AppendNotAcceptedError):
                     writer.append_record(LARGE_PAYLOAD, timeout=0.1)
-                with pytest.raises(puffinwal.AppendPendingError):
+                with pytest.raises(puffinwal.AppendPendingError) as aio_pending:
                     await aio_writer.append_record(LARGE_PAYLOAD, timeout=0.1)
                 with pytest.raises(puffinwal.AppendNotAcceptedError):
                     await aio_writer.append_record(LARGE_PAYLOAD, timeout=0.1)
+            assert await aio_pending.value.outcome == 0
             assert await aio_writer.append_record(LARGE_PAYLOAD) == 1
             assert writer.append_record(LARGE_PAYLOAD) == 1
             assert pending.value.outcome.result() == pending.value.sequence == 0
@@ -49,7 +52,47 @@ def test_invalid_append_uses_no_sequence(client, log_name):
                 writer.submit_batch(payloads)
         with pytest.raises(TypeError):
             writer.submit_record("text")
-        assert writer.append_record(b"first") == 0
+        for timeout in ["1", math.nan]:
+            with pytest.raises((TypeError, ValueError)):
+                writer.append_record(b"refused", timeout)
+            with pytest.raises((TypeError, ValueError)):
+                asyncio.run(puffinwal.aio.Writer(writer).append_record(b"refused", timeout))
+        assert writer.append_record(b"first", math.inf) == 0
+
+
+def test_wait_in_a_callback_raises_an_error(gateway, client, log_name):
+    def wait_for_client(_):
+        for wait in [lambda: writer.append_record(b"refused"), writer.verify_ownership]:
+            try:
+                wait()
+            except RuntimeError as error:
+                errors.append(error)
+
+    errors = []
+    writer = client.open_writer(log_name)
+    with pause_processes([gateway.process.pid]):
+        writer.submit_record(b"first").add_done_callback(wait_for_client)
+    wait_until(lambda: len(errors) == 2)
+    assert writer.append_record(b"second", TIMEOUT_SECONDS) == 1
+
+
+def test_errors_can_be_pickled():
+    for error in [puffinwal.OutcomeUnknownError("log", 2, 3), puffinwal.FencedError("Fenced", 4)]:
+        copy = pickle.loads(pickle.dumps(error))
+        assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
+
+
+def test_open_asyncio_tail_does_not_prevent_the_exit(gateway, client, log_name):
+    client.open_writer(log_name)
+    script = f"""
+import asyncio, puffinwal.aio
+tail = puffinwal.aio.Client({gateway.address!r}).open_reader({log_name!r}).tail_records(0)
+try:
+    asyncio.run(asyncio.wait_for(anext(tail), 0.2))
+except TimeoutError:
+    print("timed out")
+"""
+    assert subprocess.check_output([sys.executable, "-c", script], timeout=TIMEOUT_SECONDS) == b"timed out\n"
 
 
 def test_close_makes_pending_appends_unknown(gateway, client, log_name):

@@ -5,8 +5,9 @@ from concurrent.futures import Future
 from typing import Self, cast
 
 from puffinwal import gateway_pb2 as pb
+from puffinwal._futures import join_futures, transform_future
 from puffinwal._records import ConsumerEvent, LogPage, SlotAssigned, decode_event
-from puffinwal._rpc import Connection, join_futures, transform_future
+from puffinwal._rpc import Connection
 from puffinwal._stream import Stream
 
 # With names of 255 bytes, a request with this many cursors is within the gateway's limit.

@@ -7,6 +7,7 @@ from typing import Self
 import grpc
 
 from puffinwal import gateway_pb2 as pb
+from puffinwal._futures import check_may_block
 from puffinwal._records import LogRange, LogRecord, decode_page
 from puffinwal._rpc import Connection
 from puffinwal.errors import ClosedError
@@ -27,6 +28,7 @@ class PageIterator:
         return self
 
     def __next__(self) -> list[LogRecord]:
+        check_may_block()
         try:
             return decode_page(next(self._call)).records
         except grpc.RpcError as error:

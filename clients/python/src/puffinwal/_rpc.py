@@ -1,4 +1,4 @@
-"""The gateway's methods, the conversion of their failures, and futures."""
+"""The gateway's methods, and the conversion of their failures."""
 
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -8,9 +8,9 @@ import grpc
 
 from puffinwal import errors
 from puffinwal import gateway_pb2 as pb
+from puffinwal._futures import check_may_block, transform_future
 
 T = TypeVar("T")
-R = TypeVar("R")
 
 # Returns the exception for a failure.
 FailureDecoder = Callable[[pb.Failure], Exception]
@@ -74,6 +74,7 @@ class Connection:
 
     def call_list(self, method_name: str, request: Any) -> list[Any]:
         """Returns all responses of a method that streams them."""
+        check_may_block()
         try:
             return list(self.start_call(method_name, request))
         except grpc.RpcError as error:
@@ -98,43 +99,3 @@ class Connection:
     def close(self) -> None:
         self._is_closed = True
         self._channel.close()
-
-
-def create_future() -> Future[Any]:
-    """Returns a future that cannot be cancelled, because its operation would continue."""
-    future: Future[Any] = Future()
-    future.set_running_or_notify_cancel()
-    return future
-
-
-def transform_future(source: Future[T], get_result: Callable[[Future[T]], R]) -> Future[R]:
-    """Returns a future of what `get_result` returns or raises once `source` is done."""
-    target: Future[R] = create_future()
-
-    def complete_target(done: Future[T]) -> None:
-        try:
-            result = get_result(done)
-        except Exception as error:
-            target.set_exception(error)
-        else:
-            target.set_result(result)
-
-    source.add_done_callback(complete_target)
-    return target
-
-
-def join_futures(futures: list[Future[None]]) -> Future[None]:
-    """Returns a future that completes when all of `futures` have, or fails like the first that fails."""
-    joined: Future[None] = create_future()
-    remaining = iter(futures)
-
-    def wait_for_next(done: Future[None] | None) -> None:
-        if done is not None and (error := done.exception()):
-            joined.set_exception(error)
-        elif future := next(remaining, None):
-            future.add_done_callback(wait_for_next)
-        else:
-            joined.set_result(None)
-
-    wait_for_next(None)
-    return joined

@@ -10,7 +10,8 @@ from typing import Any
 import grpc
 
 from puffinwal import gateway_pb2 as pb
-from puffinwal._rpc import Connection, create_future, decode_failure
+from puffinwal._futures import ResponseThread, create_future
+from puffinwal._rpc import Connection, decode_failure
 from puffinwal.errors import ClosedError
 
 Command = pb.WriteCommand | pb.ConsumeRequest
@@ -30,7 +31,7 @@ class Stream:
         self._request_ids = itertools.count(1)
         self._pending_replies: dict[int, tuple[Future[Any], Callable[[Any], Any]]] = {}
         self._call = connection.start_call(method_name, self._iterate_requests())
-        threading.Thread(target=self._receive_responses, name=f"puffinwal-{method_name}", daemon=True).start()
+        ResponseThread(target=self._receive_responses, name=f"puffinwal-{method_name}", daemon=True).start()
 
     def send_command(self, command: object) -> None:
         self._commands.put(command)

@@ -8,8 +8,9 @@ from typing import Self
 
 from puffinwal import errors
 from puffinwal import gateway_pb2 as pb
+from puffinwal._futures import ClientFuture, check_may_block, create_future, transform_future, validate_timeout
 from puffinwal._reader import PageIterator, Reader
-from puffinwal._rpc import Connection, create_future, decode_failure, transform_future
+from puffinwal._rpc import Connection, decode_failure
 from puffinwal._stream import Stream
 
 MAX_BATCH_BYTES = 2 << 20
@@ -31,7 +32,7 @@ class Append:
         self.payloads = tuple(payloads)
         self.cost_bytes = compute_cost_bytes(self.payloads)
         self.sequence = -1
-        self.outcome: Future[int] = create_future()
+        self.outcome: ClientFuture[int] = create_future()
 
 
 def compute_cost_bytes(payloads: Sequence[bytes]) -> int:
@@ -155,6 +156,9 @@ class Writer:
         Waiting batches are accepted in order. After `timeout` seconds it raises AppendNotAcceptedError or
         AppendPendingError.
         """
+        # An error after the acceptance would make the caller resubmit.
+        check_may_block()
+        timeout = validate_timeout(timeout)
         append = self._offer_append(payloads)
         try:
             return append.outcome.result(timeout)

@@ -5,39 +5,60 @@ record, and the result of a cancelled open is closed.
 """
 
 import asyncio
+import threading
+import weakref
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import suppress
+from queue import SimpleQueue
 from typing import Any, Self, TypeVar, cast
 
 from puffinwal import _client, _reader, _writer
-from puffinwal._asyncio_futures import wrap_future
 from puffinwal._consumer import ConsumeStream
+from puffinwal._futures import create_future, validate_timeout, wrap_future
 from puffinwal._records import AppendOutcome, ConsumerCursor, ConsumerEvent, LogPage, LogRange, LogRecord, SlotAssigned
 from puffinwal.errors import ClosedError
 
 __all__ = ["Client", "Consumer", "ConsumerGroup", "PageIterator", "Reader", "Writer"]
 
 T = TypeVar("T")
+_PageFuture = Future[list[LogRecord] | None]
+
+
+def _read_pages(pages: _reader.PageIterator, requests: SimpleQueue[_PageFuture | None]) -> None:
+    while page := requests.get():
+        try:
+            page.set_result(next(pages, None))
+        except Exception as error:
+            page.set_exception(error)
+            return
+
+
+def _stop_reading(pages: _reader.PageIterator, requests: SimpleQueue[_PageFuture | None]) -> None:
+    pages.close()
+    requests.put(None)
 
 
 class PageIterator:
-    """Uses one thread until it is closed or has reached its end."""
+    """Uses one thread until it is closed, has ended or is unreachable."""
 
     def __init__(self, pages: _reader.PageIterator) -> None:
-        self._pages = pages
-        self._executor: ThreadPoolExecutor | None = ThreadPoolExecutor(1, "puffinwal-ReadRecords")
-        self._next_page: Future[list[LogRecord] | None] | None = None
+        self._requests: SimpleQueue[_PageFuture | None] = SimpleQueue()
+        self._stop_reading = weakref.finalize(self, _stop_reading, pages, self._requests)
+        arguments = (pages, self._requests)
+        threading.Thread(target=_read_pages, args=arguments, name="puffinwal-ReadRecords", daemon=True).start()
+        self._next_page: _PageFuture | None = None
 
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> list[LogRecord]:
         if self._next_page is None:
-            if self._executor is None:
+            if not self._stop_reading.alive:
                 raise ClosedError("Read is closed")
-            self._next_page = self._executor.submit(next, self._pages, None)
-        page = await wrap_future(self._next_page)
+            self._next_page = create_future()
+            self._requests.put(self._next_page)
+        page: list[LogRecord] | None = await wrap_future(self._next_page)
         if page is None:
             self.close()
             raise StopAsyncIteration
@@ -50,10 +71,7 @@ class PageIterator:
                 yield record
 
     def close(self) -> None:
-        self._pages.close()
-        if self._executor is not None:
-            self._executor.shutdown(wait=False)
-            self._executor = None
+        self._stop_reading()
 
     async def __aenter__(self) -> Self:
         return self
@@ -105,6 +123,7 @@ class Writer:
 
     async def append_batch(self, payloads: Sequence[bytes], timeout: float | None = None) -> int:
         """Prefer `timeout` to a cancellation, because its error tells whether the batch was accepted."""
+        timeout = validate_timeout(timeout)
         append = self._writer._offer_append(payloads)
         try:
             if timeout is None:

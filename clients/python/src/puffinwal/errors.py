@@ -1,10 +1,21 @@
 """The Java client's exceptions, with the suffix Error. An invalid argument raises ValueError."""
 
-from concurrent.futures import Future
+from typing import Any
+
+from puffinwal._futures import ClientFuture
+
+
+def _restore_error(error_type: type[Exception], *arguments: object) -> Exception:
+    """Omits the constructor, whose parameters are not the exception's `args`."""
+    return error_type.__new__(error_type, *arguments)
 
 
 class PuffinError(Exception):
-    """The base class of the client's failures."""
+    """The base class of the client's failures. They can be pickled, without their futures."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        fields = {name: value for name, value in vars(self).items() if not isinstance(value, ClientFuture)}
+        return _restore_error, (type(self), *self.args), fields
 
 
 class AppendRejectedError(PuffinError):
@@ -30,9 +41,9 @@ class OutcomeUnknownError(PuffinError):
 
 
 class AppendPendingError(PuffinError):
-    """The timeout passed after the writer accepted the record, which may still commit. Wait for `outcome`."""
+    """The timeout passed after the writer accepted the record, which may still commit. Wait for or await `outcome`."""
 
-    def __init__(self, log_name: str, epoch: int, sequence: int, outcome: Future[int]) -> None:
+    def __init__(self, log_name: str, epoch: int, sequence: int, outcome: ClientFuture[int]) -> None:
         super().__init__(
             f"Append is accepted and still pending: log={log_name} epoch={epoch} sequence={sequence}."
             " Do not resubmit the record; wait for its outcome."

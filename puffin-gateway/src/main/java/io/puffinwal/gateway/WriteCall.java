@@ -13,11 +13,13 @@ import io.puffinwal.gateway.v1.WriterProgress;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,10 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
   private final Budget writerBudget;
   private final Map<Long, GatewayWriter> writers = new HashMap<>();
   private final SequencedSet<GatewayWriter> changedWriters = new LinkedHashSet<>();
+
+  /** Closed by the caller, so they no longer count, and it may open others at once. */
+  private final Set<Long> closedWriterIds = new HashSet<>();
+
   private final Queue<WriteReply> replies = new ArrayDeque<>();
   private long lastWriterId;
   private int outstandingReplyCount;
@@ -112,7 +118,7 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
   void releaseResources() {
     replies.clear();
     writers.values().forEach(GatewayWriter::closeWriter);
-    writerBudget.releaseAmount(writers.size());
+    writerBudget.releaseAmount(writers.size() - closedWriterIds.size());
     writers.clear();
   }
 
@@ -137,7 +143,7 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
                 return CompletableFuture.completedFuture(null);
               });
       case DELETE -> runWriterCommand(command, GatewayWriter::deleteLog);
-      case CLOSE -> findWriter(command).ifPresent(GatewayWriter::closeWriter);
+      case CLOSE -> findWriter(command).ifPresent(this::closeWriter);
       case OPERATION_NOT_SET ->
           throw new IllegalArgumentException(
               "The command has no known operation: requestId=" + command.getRequestId());
@@ -204,6 +210,13 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
     scheduleAdvance();
   }
 
+  private void closeWriter(GatewayWriter writer) {
+    writer.closeWriter();
+    if (closedWriterIds.add(writer.getId())) {
+      writerBudget.releaseAmount(1);
+    }
+  }
+
   private void runWriterCommand(
       WriteCommand command, Function<GatewayWriter, CompletableFuture<Void>> operation) {
     long requestId = command.getRequestId();
@@ -260,7 +273,7 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
       WriterProgress progress = changedWriters.removeFirst().describeProgress();
       if (progress.hasStop()) {
         writers.remove(progress.getWriterId());
-        writerBudget.releaseAmount(1);
+        writerBudget.releaseAmount(closedWriterIds.remove(progress.getWriterId()) ? 0 : 1);
       }
       response.addProgress(progress);
       responseBytes += progress.getSerializedSize();

@@ -223,6 +223,26 @@ class WriteCallTest extends GatewayFixture {
   }
 
   @Test
+  void closeAtTheWriterLimitAdmitsTheNextOpen() throws Exception {
+    for (int index = 0; index < LIMITS.maxWriterCount(); index++) {
+      stream.openWriter("log-" + index);
+    }
+    var close = WriteCommand.newBuilder().setWriterId(1).setClose(CloseWriter.getDefaultInstance());
+
+    stream.call.sendMessage(
+        WriteRequest.newBuilder()
+            .addCommands(close)
+            .addCommands(close)
+            .addCommands(createOpen("next"))
+            .build());
+
+    waitForStop(1, 0, 0, Code.CLOSED);
+    assertThat(stream.runCommand(createOpen("excess")).getFailure().getCode())
+        .isEqualTo(Code.QUEUE_FULL);
+    waitUntil(() -> client.listLogs("next").join().size() == 1);
+  }
+
+  @Test
   void callerThatReceivesNothingIsNotReadAndDelaysNobody() throws Exception {
     var commands = Collections.nCopies(WriteCall.MAX_COMMAND_COUNT, createOpen("").build());
     WriteRequest request = WriteRequest.newBuilder().addAllCommands(commands).build();
