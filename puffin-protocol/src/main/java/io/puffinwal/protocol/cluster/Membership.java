@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,35 @@ public record Membership(
         ? (responseGeneration & ~own & ((1 << ZONE_BITS) - 1)) == 0
         : responseJoin + (responseGeneration >>> ZONE_BITS & CHANGE_COUNT_MASK)
             < own >>> JOIN_SHIFT;
+  }
+
+  /**
+   * R17: returns a mask of zones whose responses count toward one quorum, even if they are ahead of
+   * this membership. They come from its voters, follow the same join, and know of no vacancy in any
+   * of these zones. Zones that only {@link #isVote} accepts must not be added to them.
+   *
+   * @param getMemberId returns the member id in the response from a zone index
+   * @param getGeneration returns the response generation in the response from a zone index
+   */
+  public int selectAgreeingZones(IntToLongFunction getMemberId, IntToLongFunction getGeneration) {
+    long latestJoin = 0;
+    int zoneMask = 0;
+    long mergedGenerations = 0;
+    for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
+      Member member = members.get(zoneIndex);
+      long responseGeneration = getGeneration.applyAsLong(zoneIndex);
+      long responseJoin = responseGeneration >>> JOIN_SHIFT;
+      if (member.isVoter()
+          && member.memberId() == getMemberId.applyAsLong(zoneIndex)
+          && responseJoin >= latestJoin) {
+        boolean isSameJoin = responseJoin == latestJoin;
+        zoneMask = (isSameJoin ? zoneMask : 0) | 1 << zoneIndex;
+        mergedGenerations = (isSameJoin ? mergedGenerations : 0) | responseGeneration;
+        latestJoin = responseJoin;
+      }
+    }
+    // The lowest bits of a response generation are its vacant zones.
+    return (int) (zoneMask & ~mergedGenerations);
   }
 
   /** Returns a mask with the bit of each zone index whose member matches {@code filter}. */

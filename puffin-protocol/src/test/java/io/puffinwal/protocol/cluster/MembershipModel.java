@@ -75,6 +75,11 @@ final class MembershipModel {
       return member.nodeId().equals(id) && !member.isLost() ? disk.operationBits : 0;
     }
 
+    Response createResponse(long operationBits) {
+      long generation = disk.state.membership.getResponseGeneration();
+      return new Response(zoneIndex, getZoneMember().memberId(), generation, operationBits);
+    }
+
     boolean isVoter() {
       return isRunning && getZoneMember().isVoter() && getZoneMember().nodeId().equals(id);
     }
@@ -85,6 +90,7 @@ final class MembershipModel {
   private final List<Node> nodes = new ArrayList<>();
   private final List<State> states = new ArrayList<>();
   private final List<Runnable> delayedEvents = new ArrayList<>();
+  private final List<Runnable> generationUpdates = new ArrayList<>();
   private final long[] seenBits = new long[Long.SIZE];
   private final int delayPercent;
   private final int forkPercent;
@@ -194,6 +200,7 @@ final class MembershipModel {
     if (drawPercent(30)) {
       startOperation();
     }
+    generationUpdates.forEach(Runnable::run);
   }
 
   private void startNode(Node node) {
@@ -334,21 +341,34 @@ final class MembershipModel {
           () -> {
             if (node.isVoter()) {
               node.disk = new Disk(node.disk.state, node.disk.operationBits | 1L << operation);
-              responses.add(
-                  new Response(
-                      node.zoneIndex,
-                      node.getZoneMember().memberId(),
-                      node.disk.state.membership.getResponseGeneration(),
-                      node.disk.operationBits));
+              int responseIndex = responses.size();
+              responses.add(node.createResponse(node.disk.operationBits));
               checkInvariant(operation, responses);
+              generationUpdates.add(
+                  () -> raiseGeneration(node, operation, responses, responseIndex));
             }
           });
     }
   }
 
+  /** A stream keeps only the latest generation of each member, for all its acknowledgements. */
+  private void raiseGeneration(Node node, int operation, List<Response> responses, int index) {
+    if (responses.size() <= zoneCount / 2 || (committedBits >> operation & 1) != 0) {
+      return;
+    }
+    Response earlier = responses.get(index);
+    Response later = node.createResponse(earlier.operationBits);
+    if (node.isRunning
+        && later.memberId == earlier.memberId
+        && later.generation > earlier.generation) {
+      responses.set(index, later);
+      checkInvariant(operation, responses);
+    }
+  }
+
   private void checkInvariant(int operation, List<Response> responses) {
     if (responses.stream().map(Response::zoneIndex).distinct().count() <= zoneCount / 2
-        || states.stream().noneMatch(state -> areVotes(state.membership, responses))) {
+        || !isQuorumInAnyState(responses)) {
       return;
     }
     responses.forEach(response -> seenBits[operation] |= response.operationBits);
@@ -361,6 +381,24 @@ final class MembershipModel {
   private static boolean areVotes(Membership membership, List<Response> responses) {
     return responses.stream()
         .allMatch(vote -> membership.isVote(vote.zoneIndex, vote.memberId, vote.generation));
+  }
+
+  private boolean isQuorumInAnyState(List<Response> responses) {
+    long[] memberIds = new long[zoneCount];
+    long[] generations = new long[zoneCount];
+    for (Response response : responses) {
+      memberIds[response.zoneIndex] = response.memberId;
+      generations[response.zoneIndex] = response.generation;
+    }
+    for (int index = states.size() - 1; index >= 0; index--) {
+      Membership membership = states.get(index).membership;
+      int agreeingZones =
+          membership.selectAgreeingZones(zone -> memberIds[zone], zone -> generations[zone]);
+      if (Integer.bitCount(agreeingZones) == responses.size() || areVotes(membership, responses)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isVoter(Membership membership, Node node) {

@@ -144,6 +144,25 @@ class MembershipTest {
   }
 
   @Test
+  void selectsVotersThatFollowOneJoinAndKnowOfNoVacancyAmongThem() {
+    Membership removed = FULL.removeVoter(2, "c2");
+    Membership joined = removed.completeJoin(2);
+
+    assertThat(selectAgreeingZones(removed, FULL, FULL)).isEqualTo(0b011);
+    assertThat(selectAgreeingZones(joined, joined, FULL)).isEqualTo(0b011);
+    assertThat(selectAgreeingZones(joined, joined, joined)).isEqualTo(0b011);
+    assertThat(selectAgreeingZones(joined, FULL, FULL)).isEqualTo(0b001);
+    assertThat(selectAgreeingZones(removed, FULL.removeVoter(0, "a2"), FULL)).isEqualTo(0b010);
+  }
+
+  /** Counts by {@link #FULL} the responses of nodes that hold {@code membershipByZone}. */
+  private static int selectAgreeingZones(Membership... membershipByZone) {
+    return FULL.selectAgreeingZones(
+        zoneIndex -> membershipByZone[zoneIndex].members().get(zoneIndex).memberId(),
+        zoneIndex -> membershipByZone[zoneIndex].getResponseGeneration());
+  }
+
+  @Test
   void countsEveryAncestorAndNoResponseThatOutlivesALostJoin() {
     List<Membership> history = new ArrayList<>(List.of(FULL.removeVoter(2, "c1")));
     for (int index = 0; index < 600; index++) {

@@ -42,6 +42,9 @@ final class AppendStream {
   /** The zones whose bits in the frames are votes in {@link #membership}. */
   private int votingZones;
 
+  /** The zones whose bits count together while {@link #membership} is outdated. */
+  private int agreeingZones;
+
   /** The frame whose callbacks are running, which must not be recycled meanwhile. */
   private @Nullable Frame settlingFrame;
 
@@ -91,8 +94,12 @@ final class AppendStream {
 
   private boolean isStalledWithoutQuorum() {
     Frame frame = stalledTicks < STALL_TICKS ? null : window.findFrame(stalledSequence);
-    return frame != null
-        && !route.isQuorum((frame.acknowledgedZones | frame.refusingZones) & votingZones);
+    return frame != null && !isQuorumOfVotes(frame.acknowledgedZones | frame.refusingZones);
+  }
+
+  /** R17: returns true if answers from {@code zones} form a quorum. */
+  private boolean isQuorumOfVotes(int zones) {
+    return route.isQuorum(zones & votingZones) || route.isQuorum(zones & agreeingZones);
   }
 
   /** Sends the builder's frames, and the watermark if a reader waits for it. */
@@ -176,6 +183,9 @@ final class AppendStream {
   boolean handleTick() {
     // A voter that has fallen silent is no longer awaited.
     settleOldestFrames();
+    if ((agreeingZones & ~votingZones) != 0) {
+      cluster.suspectStaleState();
+    }
     Frame firstFrame = window.findFirstFrame();
     boolean isIdle = builder.trimMemory() && firstFrame == null;
     stalledTicks = window.getStartSequence() == stalledSequence ? stalledTicks + 1 : 1;
@@ -281,7 +291,7 @@ final class AppendStream {
    * frame has left the window.
    */
   private boolean settleFrame(Frame frame, int zoneIndex, @Nullable FrameAck ack) {
-    if (frame.refusingZones == 0 && !route.isQuorum(frame.acknowledgedZones & votingZones)) {
+    if (frame.refusingZones == 0 && !isQuorumOfVotes(frame.acknowledgedZones)) {
       return false;
     }
     long receivedNanos = cluster.getLoop().getNanoTime();
@@ -308,7 +318,7 @@ final class AppendStream {
       if (!frame.isPending(start)) {
         continue;
       }
-      if (route.isQuorum(acceptingZones & votingZones)) {
+      if (isQuorumOfVotes(acceptingZones)) {
         if (isLeaving) {
           requireNonNull(slots.findHandler(frame.getSlot(start))).requestMove();
         }
@@ -323,8 +333,7 @@ final class AppendStream {
         sender.announceCommits(
             frame,
             frame.areAllRecordsCommitted()
-                && (frame.getTruncations().isEmpty()
-                    || route.isQuorum(frame.acknowledgedZones & votingZones)));
+                && (frame.getTruncations().isEmpty() || isQuorumOfVotes(frame.acknowledgedZones)));
     frame.reportLatencies(
         cluster.getCounters().getAppendTimings(),
         zoneIndex,
@@ -447,5 +456,8 @@ final class AppendStream {
     int zoneBit = 1 << zoneIndex;
     boolean isVote = membership.isVote(zoneIndex, memberId, generation);
     votingZones = isVote ? votingZones | zoneBit : votingZones & ~zoneBit;
+    agreeingZones =
+        membership.selectAgreeingZones(
+            index -> voters.get(index).memberId, index -> voters.get(index).generation);
   }
 }
