@@ -110,6 +110,29 @@ class LoadScenarioTest extends Scenario {
   }
 
   @RepeatedTest(1)
+  void sendQueueOfASilentVoterStaysSmallBesideAResponsiveQuorum() {
+    startCluster(createLargeSettings(1));
+    SimulatedWriter writer = openWriter();
+    commitRecords(writer, 1);
+    getVoter(ZONE_C).getProcess().pause();
+    runMillis(10);
+    commitRecords(writer, 1);
+    runMillis(500);
+
+    for (int round = 0; round < 50; round++) {
+      writer.appendRecord(100_000);
+      commitRecords(writer, 1);
+    }
+    AppendHistory skippedAppend = commitRecords(writer, 1).getFirst();
+
+    assertThat(network.listConnections(writer.getClient().getProcess()))
+        .anyMatch(end -> end.getQueuedBytes() > 0)
+        .allMatch(end -> end.getQueuedBytes() < 512 << 10);
+    getVoter(ZONE_C).getProcess().resume();
+    waitUntil(() -> storesRecord(getVoter(ZONE_C), skippedAppend));
+  }
+
+  @RepeatedTest(1)
   void overloadCausesBackpressureAndBoundsTheJournalBacklog() {
     startCluster(createLargeSettings(1));
     SimulatedClient client =

@@ -24,6 +24,8 @@ final class StreamSender {
   /** A retransmission or probe without an answer is repeated after this long. */
   static final int RESEND_TIMEOUT_TICKS = 20;
 
+  private static final int SILENT_QUEUE_LIMIT_BYTES = 256 << 10;
+
   private final ClusterView cluster;
   private final Route route;
   private final long streamId;
@@ -213,7 +215,7 @@ final class StreamSender {
   /** All voters share the buffer of a new frame. Returns false if the send queue is full. */
   private boolean trySendFrame(int zoneIndex, NodeChannel channel, Frame frame, boolean isNew) {
     Voter voter = voters.get(zoneIndex);
-    if (channel.getQueuedBytes() > channel.getQueueLimitBytes()) {
+    if (channel.getQueuedBytes() > getQueueLimitBytes(channel)) {
       return false;
     }
     bindSlots(channel, voter.boundSlots, frame);
@@ -228,6 +230,16 @@ final class StreamSender {
     }
     voter.announcedEnd = isSent ? committedEnd : voter.announcedEnd;
     return isSent;
+  }
+
+  /**
+   * Commits do not need a silent voter beside a responsive quorum. Its growing queue would make the
+   * buffer pool allocate and zero memory on the loop (journal/zone-loss-first-second.md).
+   */
+  private long getQueueLimitBytes(NodeChannel channel) {
+    return channel.isResponsive() || !route.hasResponsiveQuorum()
+        ? channel.getQueueLimitBytes()
+        : Math.min(channel.getQueueLimitBytes(), SILENT_QUEUE_LIMIT_BYTES);
   }
 
   private AppendFrame.Header createHeader(long sequence, long tombstoneGeneration) {

@@ -22,6 +22,10 @@ final class GivenUpDisks {
       partitions.set(0, current.partitions().size());
       return partitions;
     }
+    // Otherwise every state would visit up to all partitions on the loop that carries appends.
+    if (previous.nodes().keySet().stream().noneMatch(nodeId -> isGivenUp(nodeId, current))) {
+      return partitions;
+    }
     for (int partition : current.findChangedPartitions(previous).stream().toArray()) {
       Membership before = previous.getMembership(partition);
       Membership after = current.getMembership(partition);
@@ -37,13 +41,16 @@ final class GivenUpDisks {
   private static boolean hasLostGivenUpSource(
       Membership before, Membership after, ClusterState current) {
     for (String nodeId : before.commitSet().listNodeIds()) {
-      NodeInfo node = current.nodes().get(nodeId);
-      boolean isGivenUp = node == null || node.minDiskIncarnation() > node.incarnation();
-      if (isGivenUp && isSource(before, nodeId) && !isSource(after, nodeId)) {
+      if (isGivenUp(nodeId, current) && isSource(before, nodeId) && !isSource(after, nodeId)) {
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean isGivenUp(String nodeId, ClusterState state) {
+    NodeInfo node = state.nodes().get(nodeId);
+    return node == null || node.minDiskIncarnation() > node.incarnation();
   }
 
   private static boolean isSource(Membership membership, String nodeId) {
