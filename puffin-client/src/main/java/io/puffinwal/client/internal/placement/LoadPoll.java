@@ -82,7 +82,10 @@ final class LoadPoll {
    */
   static Set<String> sampleNodes(ClusterView cluster, int currentPartition) {
     List<Membership> partitions = cluster.getState().partitions();
-    int maxNodeCount = MAX_NODES_PER_ZONE * cluster.getState().zones().size();
+    int maxNodeCount =
+        Math.min(
+            cluster.getState().nodes().size(),
+            MAX_NODES_PER_ZONE * cluster.getState().zones().size());
     int firstPartition = cluster.getSampleOffset() % partitions.size();
     Set<String> nodeIds = new LinkedHashSet<>();
     partitions.get(currentPartition).members().forEach(member -> nodeIds.add(member.nodeId()));
