@@ -7,7 +7,7 @@ Topic: client. Date: 2027-01-10. Result: A writer has 9 connections at 300 nodes
 Metadata logs are placed by hash, so whoever opens, tails or collects segments needs every node. At 300 simulated nodes, release 0.3.1 had 619 connections per client and 1,110 between a node and the others, and a client sent 33,000 pings to open 1,000 logs.
 A client that could not hear two nodes also could not open the logs that both voted for, although it reached every zone.
 
-All figures here are from the simulator, one run each. No latency of forwarding was measured with real processes.
+All figures here are from the simulator, one run each. [Real processes](constant-cost.md) ran later.
 
 ## First, fewer messages
 
