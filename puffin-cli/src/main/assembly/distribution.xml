@@ -9,6 +9,8 @@
       <directory>${puffin.home}</directory>
       <outputDirectory/>
       <includes>
+        <include>bench/run-*</include>
+        <include>bench/summarize*</include>
         <include>bin/puffin</include>
         <include>bin/java-server</include>
         <include>examples/ledger/run</include>
@@ -19,6 +21,11 @@
       <directory>${puffin.home}</directory>
       <outputDirectory/>
       <includes>
+        <include>bench/*.c</include>
+        <include>bench/*.java</include>
+        <include>bench/*.py</include>
+        <include>bench/scale/*.java</include>
+        <include>bench/scale/*.py</include>
         <include>bin/select-jdk.sh</include>
         <include>clients/node/*.*</include>
         <include>clients/python/*</include>
@@ -32,14 +39,15 @@
         <include>journal/**</include>
         <include>puffin-gateway/src/main/proto/**</include>
         <include>workloads/**</include>
-        <include>README.md</include>
         <include>CHANGELOG.md</include>
-        <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
       </includes>
     </fileSet>
   </fileSets>
   <files>
+    <file>
+      <source>${project.basedir}/src/main/assembly/README.md</source>
+    </file>
     <file>
       <source>${project.build.outputDirectory}/META-INF/THIRD-PARTY.txt</source>
     </file>
