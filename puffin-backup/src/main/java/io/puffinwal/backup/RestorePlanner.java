@@ -137,23 +137,23 @@ final class RestorePlanner {
     Map<String, LogTail> tails = new TreeMap<>(view.readLastTails());
     tails.keySet().removeIf(name -> !maySelectLog(name));
     return ConcurrentRequests.mapAll(
-            view.getShard().store(),
-            tails.entrySet(),
-            LOG_CONCURRENCY,
-            log -> planLog(view, log.getKey(), log.getValue()))
-        .stream()
-        .flatMap(Optional::stream)
-        .toList();
+        view.getShard().store(),
+        tails.entrySet(),
+        LOG_CONCURRENCY,
+        log -> planLog(view, log.getKey(), log.getValue()));
   }
 
-  private Optional<PlannedLog> planLog(ShardView view, String name, LogTail tail)
-      throws IOException {
+  private PlannedLog planLog(ShardView view, String name, LogTail tail) throws IOException {
     long storedSequence = view.getFirstSequence(name, tail);
     long endSequence =
         Math.clamp(view.findSequenceAfter(name, timeMillis), storedSequence, tail.getEndSequence());
     LogVersion version = view.findVersion(name, timeMillis);
     if (version == null && endSequence == storedSequence) {
-      return Optional.empty();
+      // The log was created later. A deleted one at sequence 0 keeps its tokens fenced.
+      LogVersion last = tail.version();
+      return new PlannedLog(
+          new SourceLog(name, 0, 0, 0, /* isDeleted= */ true, last.epoch(), last.tokenOffset(), 0),
+          Map.of());
     }
     long truncationPoint = Math.clamp(getTruncationPoint(version), storedSequence, endSequence);
     // The records of a log that was created again can be dated before that version.
@@ -170,19 +170,18 @@ final class RestorePlanner {
         cursors.merge(consumer.name(), Math.clamp(cursor, storedSequence, endSequence), Math::min);
       }
     }
-    return Optional.of(
-        new PlannedLog(
-            new SourceLog(
-                name,
-                cursors.values().stream().reduce(truncationPoint, Math::min),
-                truncationPoint,
-                endSequence,
-                isDeleted,
-                // Tokens that were granted after the time stay fenced too.
-                tail.version().epoch(),
-                tail.version().tokenOffset(),
-                Math.min(timeMillis, tail.lastRecord().timestampMillis())),
-            cursors));
+    return new PlannedLog(
+        new SourceLog(
+            name,
+            cursors.values().stream().reduce(truncationPoint, Math::min),
+            truncationPoint,
+            endSequence,
+            isDeleted,
+            // Tokens that were granted after the time stay fenced too.
+            tail.version().epoch(),
+            tail.version().tokenOffset(),
+            Math.min(timeMillis, tail.lastRecord().timestampMillis())),
+        cursors);
   }
 
   private static long getTruncationPoint(@Nullable LogVersion version) {

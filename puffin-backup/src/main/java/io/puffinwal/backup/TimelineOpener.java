@@ -10,9 +10,13 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds or creates the timeline that an instance continues, and refuses a wrong store. */
 final class TimelineOpener {
+  private static final Logger LOG = LoggerFactory.getLogger(TimelineOpener.class);
+
   /** About four minutes, and two and a quarter hours. */
   private static final int SHORT_RUN_LENGTH = 256;
 
@@ -61,6 +65,9 @@ final class TimelineOpener {
                 .createTimeline(store);
     checkSource(store, timeline, clusterId, settings);
     checkRegistrations(client, store, timeline);
+    if (numbers.isEmpty()) {
+      warnOfOtherBackups(client, store, timeline);
+    }
     return timeline;
   }
 
@@ -82,6 +89,21 @@ final class TimelineOpener {
   static String formatRemedy(Timeline timeline) {
     return "To start a new timeline in this store, pass --timeline %d."
         .formatted(timeline.number() + 1);
+  }
+
+  /** A second backup of a prefix is valid, but an unmounted store looks the same. */
+  private static void warnOfOtherBackups(
+      PuffinClient client, ObjectStore store, Timeline timeline) {
+    for (ConsumerInfo consumer : client.listConsumers().join()) {
+      if (isBackupConsumer(consumer.name())
+          && consumer.logPrefix().equals(timeline.logPrefix())
+          && !consumer.name().equals(getLogConsumerName(timeline))) {
+        LOG.warn(
+            "Starting a new backup in an empty store, although the prefix has another one, whose consumers hold records until they are dropped: store={} otherConsumer={}",
+            store.getUrl(),
+            consumer.name());
+      }
+    }
   }
 
   /** Uses each right once, so that a missing one is an error at the start. */

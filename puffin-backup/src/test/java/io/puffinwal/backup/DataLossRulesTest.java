@@ -3,6 +3,7 @@ package io.puffinwal.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.puffinwal.backup.compact.Compactor;
 import io.puffinwal.backup.compact.Compactor.Expiry;
@@ -14,6 +15,7 @@ import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.backup.upload.DiscontinuityException;
 import io.puffinwal.backup.upload.ShardUploader;
 import io.puffinwal.backup.upload.StaleUploadException;
+import io.puffinwal.client.LogChange;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.restore.SourceLog;
 import java.io.IOException;
@@ -95,9 +97,37 @@ class DataLossRulesTest extends ShardFixture {
     store.objects.keySet().retainAll(olderCopy.keySet());
 
     assertThatThrownBy(() -> uploadRecords(uploader, 2, 3))
-        .isInstanceOf(StaleUploadException.class);
+        .isInstanceOf(DiscontinuityException.class)
+        .hasMessageContaining("store has lost");
 
     assertThat(readRecords()).isEqualTo(createRecords(0, 1));
+  }
+
+  @Test
+  void cursorInALogThatTheChainLacksStopsTheUploader() throws Exception {
+    uploadRecords(uploader, 0, 1);
+    var creation = new LogChange(LogChange.Kind.CREATED, "ledger/lost", 1, 0, 0, 3, 20_000);
+
+    assertThatThrownBy(() -> uploader.uploadEvents(List.of(creation)))
+        .isInstanceOf(DiscontinuityException.class)
+        .hasMessageContaining("log=ledger/lost sequences=[0,3)");
+  }
+
+  @Test
+  void logThatWasCreatedAfterTheRestoredTimeKeepsItsTokensFenced() throws Exception {
+    uploadRecords(uploader, 0, 1);
+    uploader.uploadEvents(
+        List.of(new LogChange(LogChange.Kind.CREATED, "ledger/later", 7, 0, 0, 0, 20_000)));
+
+    RestorePoint point =
+        RestorePlanner.planRestore(
+            List.of(new ShardReader(shard, new ManifestCache())),
+            Instant.ofEpochMilli(getTimestampMillis(0) + 2000),
+            "ledger/later");
+
+    assertThat(point.listLogs())
+        .extracting(SourceLog::isDeleted, SourceLog::endSequence, SourceLog::lastEpoch)
+        .containsExactly(tuple(true, 0L, 7L));
   }
 
   @Test

@@ -5,10 +5,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -21,6 +25,12 @@ final class S3Store implements ObjectStore {
 
   /** Ends a request that stalls in a write, which the socket's timeout does not cover. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A restore has thousands of requests, and ends with the first that fails. */
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
+  private static final BackoffStrategy BACKOFF =
+      BackoffStrategy.exponentialDelay(Duration.ofMillis(50), Duration.ofSeconds(1));
 
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -37,7 +47,11 @@ final class S3Store implements ObjectStore {
                     .maxConnections(MAX_CONNECTION_COUNT)
                     .connectionAcquisitionTimeout(ATTEMPT_TIMEOUT)
                     .socketTimeout(SOCKET_TIMEOUT))
-            .overrideConfiguration(settings -> settings.apiCallAttemptTimeout(ATTEMPT_TIMEOUT));
+            .overrideConfiguration(
+                settings ->
+                    settings
+                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        .retryStrategy(createRetryStrategy()));
     String endpoint = location.parameters().get(S3Location.ENDPOINT);
     if (endpoint != null) {
       builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true);
@@ -139,6 +153,16 @@ final class S3Store implements ObjectStore {
   @Override
   public void close() {
     client.close();
+  }
+
+  /** The SDK's own conditions omit a response that it cannot parse because it is incomplete. */
+  private static RetryStrategy createRetryStrategy() {
+    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+        .maxAttempts(MAX_ATTEMPT_COUNT)
+        .backoffStrategy(BACKOFF)
+        .circuitBreakerEnabled(false)
+        .retryOnExceptionInstanceOf(SdkClientException.class)
+        .build();
   }
 
   private static boolean hasStatus(SdkException failure, int status) {

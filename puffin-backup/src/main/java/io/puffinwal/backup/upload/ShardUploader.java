@@ -1,10 +1,13 @@
 package io.puffinwal.backup.upload;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.backup.format.Manifest;
 import io.puffinwal.backup.format.RunId;
 import io.puffinwal.backup.format.Shard;
 import io.puffinwal.backup.format.Timeline;
 import io.puffinwal.backup.format.UploadSummary;
+import io.puffinwal.backup.read.Catalog;
 import io.puffinwal.backup.read.ManifestCache;
 import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.backup.store.DamagedObjectException;
@@ -49,6 +52,10 @@ public final class ShardUploader {
   private @Nullable ChainEnd chain;
   private @Nullable Upload lastUpload;
   private boolean isLastUploadConfirmed;
+
+  /** The uploads below this number have records that this uploader has let the cluster release. */
+  private long committedUploadCount;
+
   private long lastChangeMillis;
 
   public ShardUploader(Shard shard, SourceCluster cluster) {
@@ -91,7 +98,7 @@ public final class ShardUploader {
   }
 
   /** Lets the cluster release the uploaded records. Returns false if there were none. */
-  public boolean commitCursors() throws IOException, StaleUploadException {
+  public boolean commitCursors() throws IOException, DiscontinuityException, StaleUploadException {
     if (uncommittedPages.isEmpty()) {
       return false;
     }
@@ -99,6 +106,7 @@ public final class ShardUploader {
     confirmUploads();
     cluster.commitPages(List.copyOf(uncommittedPages.values()));
     uncommittedPages.clear();
+    committedUploadCount = requireNonNull(lastUpload).number + 1;
     return true;
   }
 
@@ -159,12 +167,18 @@ public final class ShardUploader {
   }
 
   /** Checks that the store has this timeline, and the last upload of this uploader. */
-  private void checkLastUpload() throws IOException, StaleUploadException {
+  private void checkLastUpload() throws IOException, DiscontinuityException, StaleUploadException {
     if (!Timeline.readTimeline(shard.store(), shard.timeline().number()).equals(shard.timeline())) {
       throw new IOException("The store now holds another backup: store=" + shard.store().getUrl());
     }
     Upload upload = lastUpload;
     if (upload != null && !hasOwnObject(upload)) {
+      long uploadCount = Catalog.listRuns(shard).getUploadCount();
+      if (uploadCount < committedUploadCount) {
+        throw new DiscontinuityException(
+            "The store has lost uploads whose records the cluster may have released: shard=%d uploadNumbers=[%d,%d)."
+                .formatted(shard.index(), uploadCount, committedUploadCount));
+      }
       checkChainHasUpload(upload);
     }
   }

@@ -165,7 +165,7 @@ public final class ShardWorker {
     }
   }
 
-  private void commitCursors() throws StaleUploadException {
+  private void commitCursors() throws DiscontinuityException, StaleUploadException {
     try {
       if (uploader.commitCursors()) {
         lastCommitNanos = System.nanoTime();

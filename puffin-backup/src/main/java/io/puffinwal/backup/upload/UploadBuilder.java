@@ -241,7 +241,8 @@ final class UploadBuilder {
 
   /** The log was created after the chain's last progress, so a restore to any later time has it. */
   private PendingLog createLog(LogChange change) {
-    long sequence = change.nextSequence();
+    // The stream starts above the truncation point only at a cursor, which is a gap in a new log.
+    long sequence = isFirstCopy() ? change.nextSequence() : change.truncationPoint();
     var version =
         new LogVersion(
             number,

@@ -1,5 +1,6 @@
 package io.puffinwal.backup.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -13,6 +14,7 @@ import java.net.URI;
 import java.util.Properties;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.gaul.s3proxy.BlobStores;
 import org.gaul.s3proxy.S3Proxy;
@@ -105,6 +107,32 @@ class S3StoreTest extends ObjectStoreContract {
     assertThat(headers.join().getFirst("x-amz-server-side-encryption")).isEqualTo("aws:kms");
     assertThat(headers.join().getFirst("x-amz-server-side-encryption-aws-kms-key-id"))
         .isEqualTo("alias/ledger");
+  }
+
+  @Test
+  void repeatsAListingWhoseResponseIsIncomplete() throws IOException {
+    byte[] listing =
+        "<ListBucketResult><Contents><Key>d/a</Key><Size>1</Size></Contents></ListBucketResult>"
+            .getBytes(UTF_8);
+    var requestCount = new AtomicInteger();
+    HttpServer faulty =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    faulty.createContext(
+        "/",
+        exchange -> {
+          int length = requestCount.incrementAndGet() <= 5 ? listing.length / 2 : listing.length;
+          exchange.sendResponseHeaders(200, length);
+          exchange.getResponseBody().write(listing, 0, length);
+          exchange.close();
+        });
+    faulty.start();
+    try (ObjectStore target =
+        ObjectStore.open(formatUrl("bucket", faulty.getAddress().getPort()))) {
+      assertThat(target.listObjects("d/", ""))
+          .containsExactly(new ObjectStore.StoredObject("d/a", 1));
+    } finally {
+      faulty.stop(0);
+    }
   }
 
   private static String formatUrl(String path, int port) {

@@ -71,7 +71,7 @@ final class RestoreCommand implements Callable<Integer> {
           point.listLogs().stream().mapToLong(log -> log.endSequence() - log.firstSequence()).sum();
       String plan =
           "%d logs with %d records as of %s"
-              .formatted(point.listLogs().size(), recordCount, point.getTime());
+              .formatted(countLogs(point), recordCount, point.getTime());
       confirmationOptions.confirmChange(
           () -> "This restores %s into %s.".formatted(plan, clientOptions.getEndpoints()));
       System.err.printf(
@@ -96,7 +96,7 @@ final class RestoreCommand implements Callable<Integer> {
   private RestorePoint planRestore(Backup backup) throws IOException {
     try (var _ = new ProgressPrinter(() -> "Reading the backup's index")) {
       RestorePoint point = backup.planRestore(time, prefix);
-      if (point.listLogs().isEmpty() && !prefix.isEmpty()) {
+      if (countLogs(point) == 0 && !prefix.isEmpty()) {
         throw new CommandException(
             "the backup has no log with that prefix at that time: prefix=%s time=%s"
                 .formatted(prefix, point.getTime()));
@@ -107,6 +107,10 @@ final class RestoreCommand implements Callable<Integer> {
           e.getMessage()
               + ". Replace it with a copy, or move it out of the store to restore an earlier time.");
     }
+  }
+
+  private static long countLogs(RestorePoint point) {
+    return point.listLogs().stream().filter(log -> !log.isDeleted()).count();
   }
 
   private static Result computeResult(Backup backup, RestorePoint point) {
