@@ -63,7 +63,10 @@ public interface Connection {
   /** Pauses or resumes reading. Messages that were already read may still be delivered. */
   void setReadEnabled(boolean isEnabled);
 
-  /** Bounds each later read from the socket, and so what arrives after reading is disabled. */
+  /**
+   * Bounds the frames that each later read completes, and so what arrives after reading is
+   * disabled. A larger frame arrives alone.
+   */
   default void setMaxReadBytes(int byteCount) {}
 
   /** Returns the authenticated name of the other end, or null on a plaintext connection. */

@@ -45,6 +45,16 @@ final class FrameReader {
     return partialFrame == null ? 0 : partialFrame.capacity();
   }
 
+  /**
+   * Returns how many bytes to read so that the frames which they complete have at most {@code
+   * maxFrameBytes} together, or are only the incomplete one.
+   */
+  int computeMaxReadBytes(int maxFrameBytes) {
+    return partialFrame == null
+        ? maxFrameBytes
+        : Math.max(partialFrame.writableBytes(), maxFrameBytes - partialFrame.readableBytes());
+  }
+
   /** Removes the bytes of the incomplete frame, which may be none. The caller releases them. */
   ByteBuf takePartialFrame() {
     ByteBuf frame = partialFrame == null ? Unpooled.EMPTY_BUFFER : partialFrame;

@@ -269,7 +269,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   int getMaxReadBytes() {
-    return maxReadBytes;
+    return frameReader.computeMaxReadBytes(maxReadBytes);
   }
 
   /** See {@link FlushScheduler#recordControlRead}. */

@@ -37,6 +37,27 @@ class FrameReaderTest {
     assertThat(allocator.metric().usedDirectMemory()).isZero();
   }
 
+  @Property(tries = 50, seed = "1")
+  void limitedReadCompletesOneFrameIfTwoExceedTheLimit(@ForAll Random random) {
+    UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
+    List<Message> decoded = new ArrayList<>();
+    SendQueue queue = new SendQueue(allocator);
+    FrameReader reader = new FrameReader(allocator, (id, message) -> decoded.add(message));
+    for (int count = 0; count < 20; count++) {
+      queue.addMessage(2, Failure.ofUnavailable("x".repeat(1000)));
+    }
+    int maxFrameBytes = random.nextInt(1, 2000);
+
+    while (queue.getSizeBytes() > 0) {
+      decoded.clear();
+      ByteBuf bytes = queue.removeBytes(reader.computeMaxReadBytes(maxFrameBytes));
+      reader.readFrames(bytes);
+      bytes.release();
+
+      assertThat(decoded).hasSizeLessThan(2);
+    }
+  }
+
   private static int generateSize(Random random) {
     return random.nextInt(1 << random.nextInt(16));
   }

@@ -120,7 +120,10 @@ public final class FlowControl {
   public void handleDurable(StoreStatistics newStatistics) {
     long offset = store.getDurableOffset();
     long durationNanos = newStatistics.syncNanos() - statistics.syncNanos();
-    estimator.recordCommit(offset - durableOffset, durationNanos);
+    // The device may have finished the next commit too, which then seems to take no time.
+    if (newStatistics.syncCount() == statistics.syncCount() + 1) {
+      estimator.recordCommit(offset - durableOffset, durationNanos);
+    }
     probe.recordCommit(offset - durableOffset, durationNanos);
     durableOffset = offset;
     statistics = newStatistics;
@@ -348,6 +351,8 @@ public final class FlowControl {
     void resumeGates() {
       long freeBytes = measureFreeBytes(0);
       boolean isIdle = pendingBytes == 0;
+      // The resumed gates read before any of them is charged, so they divide the window.
+      long shareBytes = freeBytes / Math.max(1, pausedGates.size());
       for (int count = pausedGates.size(); count > 0 && freeBytes > 0; count--) {
         Gate gate = pausedGates.getFirst();
         if (gate.isClosed) {
@@ -357,7 +362,7 @@ public final class FlowControl {
         } else if (isIdle || gate.turnBytes <= freeBytes) {
           isIdle = false;
           long turnBytes = gate.turnBytes;
-          pausedGates.removeFirst().resume(freeBytes);
+          pausedGates.removeFirst().resume(Math.min(freeBytes, Math.max(turnBytes, shareBytes)));
           freeBytes -= turnBytes;
         } else {
           return;

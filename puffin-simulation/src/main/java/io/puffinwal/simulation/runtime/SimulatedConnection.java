@@ -339,10 +339,14 @@ public final class SimulatedConnection implements Connection {
     isReadQueued = false;
     boolean isReading = isReadEnabled;
     long nowNanos = scheduler.getNowNanos();
-    long remainingBytes = maxReadBytes;
-    while (isReading && remainingBytes > 0 && !isClosed && process.isRunning()) {
+    long limitBytes = maxReadBytes;
+    long readBytes = 0;
+    while (isReading && !isClosed && process.isRunning()) {
       Frame frame = inboundFrames.peek();
       if (frame == null || frame.arrivalNanos > nowNanos) {
+        break;
+      }
+      if (readBytes > 0 && frame.bytes != null && readBytes + frame.bytes.length > limitBytes) {
         break;
       }
       inboundFrames.remove();
@@ -350,7 +354,7 @@ public final class SimulatedConnection implements Connection {
         closeLocally("connection closed by the peer");
       } else {
         inboundBytes -= frame.bytes.length;
-        remainingBytes -= frame.bytes.length;
+        readBytes += frame.bytes.length;
         deliverFrame(frame.bytes, true);
       }
     }

@@ -19,8 +19,8 @@ class FairShareScenarioTest extends Scenario {
   private static final int DISK_BYTES_PER_SECOND = 125_000_000;
   private static final int PAYLOAD_BYTES = 64 << 10;
 
-  /** The largest frame takes 2.1 ms on the disk, and a write starts within 0.7 ms. */
-  private static final long MAX_ADDED_NANOS = 2_800_000;
+  /** The largest frame takes 1.05 ms on the disk, and a write starts within 0.7 ms. */
+  private static final long MAX_ADDED_NANOS = 1_750_000;
 
   private int logCount;
 
@@ -44,7 +44,7 @@ class FairShareScenarioTest extends Scenario {
     assertIsolation(startFlood("analytics", 4, 16, 2));
   }
 
-  @RepeatedTest(1)
+  @RepeatedTest(3)
   void saturatingPrincipalsGetEqualSharesWhateverTheirConnections() {
     Flood few = startFlood("analytics", 1, 6, 32);
     Flood many = startFlood("archive", 6, 1, 32);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameBuilder {
   private static final int MIN_FRAME_BYTES = 16 << 10;
-  private static final int MAX_FRAME_BYTES = 256 << 10;
+  private static final int MAX_FRAME_BYTES = 128 << 10;
 
   /** Smaller records fill a frame's arrays before its buffer. */
   private static final int MIN_BYTES_PER_RECORD = 128;
