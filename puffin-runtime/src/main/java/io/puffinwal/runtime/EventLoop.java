@@ -3,7 +3,10 @@ package io.puffinwal.runtime;
 import io.puffinwal.protocol.cluster.Release;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.Spliterator;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -32,6 +35,31 @@ public interface EventLoop extends Executor {
    */
   default boolean shouldYield() {
     return true;
+  }
+
+  /**
+   * Repeats {@code step} in time slices of {@code group} until it returns false, and then runs
+   * {@code onComplete}. The first step runs in a later task.
+   */
+  default void runInSlices(SchedulingGroup group, BooleanSupplier step, Runnable onComplete) {
+    executeInGroup(
+        group,
+        () -> {
+          while (step.getAsBoolean()) {
+            if (shouldYield()) {
+              runInSlices(group, step, onComplete);
+              return;
+            }
+          }
+          onComplete.run();
+        });
+  }
+
+  /** Like {@link #runInSlices}, with one step per element. {@code elements} must not change. */
+  default <T> void visitInSlices(
+      SchedulingGroup group, Collection<T> elements, Consumer<T> visitor, Runnable onComplete) {
+    Spliterator<T> remaining = elements.spliterator();
+    runInSlices(group, () -> remaining.tryAdvance(visitor), onComplete);
   }
 
   /**

@@ -41,6 +41,7 @@ final class AntiEntropy {
   private final Map<String, PeerSynchronizer> peers = new LinkedHashMap<>();
   private final BitSet synchronizedPartitions = new BitSet();
   private long round;
+  private boolean isQueueingDeletions;
 
   AntiEntropy(NodeContext context, OrphanCollector orphanCollector, VoterRequests voterRequests) {
     this.orphanCollector = orphanCollector;
@@ -95,14 +96,26 @@ final class AntiEntropy {
 
   void startRound() {
     round++;
-    for (PartitionSynchronizer synchronizer : synchronizers) {
-      for (QuorumLogId id : synchronizer.getPartition().getDigests().takeNewDeletionIds()) {
-        Replica replica = context.table().findReplica(id);
-        if (replica != null) {
-          synchronizer.getComparisons().forEach(comparison -> comparison.queueDeletion(replica));
-        }
+    if (!isQueueingDeletions) {
+      isQueueingDeletions = true;
+      context
+          .loop()
+          .visitInSlices(
+              SchedulingGroup.MAINTENANCE, synchronizers, this::queueDeletions, this::startPasses);
+    }
+  }
+
+  private void queueDeletions(PartitionSynchronizer synchronizer) {
+    for (QuorumLogId id : synchronizer.getPartition().getDigests().takeNewDeletionIds()) {
+      Replica replica = context.table().findReplica(id);
+      if (replica != null) {
+        synchronizer.getComparisons().forEach(comparison -> comparison.queueDeletion(replica));
       }
     }
+  }
+
+  private void startPasses() {
+    isQueueingDeletions = false;
     for (PeerSynchronizer peer : peers.values()) {
       context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, peer::startPass);
     }

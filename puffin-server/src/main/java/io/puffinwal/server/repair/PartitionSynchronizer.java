@@ -60,8 +60,12 @@ final class PartitionSynchronizer {
 
   /** Returns true if every zone has a voter that is not suspected to be behind. */
   boolean isSynchronized() {
+    for (VoterComparison comparison : comparisons) {
+      if (!comparison.hasAllReplicas()) {
+        return false;
+      }
+    }
     return partition.isVoter()
-        && comparisons.stream().allMatch(VoterComparison::hasAllReplicas)
         && comparisons.size() == partition.getMembership().members().size() - 1;
   }
 

@@ -86,9 +86,7 @@ final class PeerSynchronizer {
     }
     if (!isComparing && round.getAsLong() >= nextPassRound) {
       isComparing = true;
-      comparisons.forEach(VoterComparison::startPass);
-      comparisons.forEach(this::queueStates);
-      new Pass().sendDigests();
+      new Pass().startComparisons();
     }
   }
 
@@ -108,25 +106,59 @@ final class PeerSynchronizer {
     private final List<VoterComparison> passComparisons = List.copyOf(comparisons);
     private int nextIndex;
     private int pageCount;
+    private int pageBytes;
 
-    void sendDigests() {
+    void startComparisons() {
+      context
+          .loop()
+          .visitInSlices(
+              SchedulingGroup.MAINTENANCE,
+              passComparisons,
+              this::startComparison,
+              this::collectDigests);
+    }
+
+    private void startComparison(VoterComparison comparison) {
+      // A replaced comparison must not consume the flags of its successor, here or later.
+      if (comparison.isCurrent()) {
+        comparison.startPass();
+        queueStates(comparison);
+      }
+    }
+
+    private void collectDigests() {
       List<VoterComparison> senders = new ArrayList<>();
       List<CompareDigests.Section> sections = new ArrayList<>();
-      int byteCount = 0;
-      while (nextIndex < passComparisons.size() && byteCount < scratch.capacity()) {
-        VoterComparison comparison = passComparisons.get(nextIndex);
-        // A replaced comparison must not consume the flags of its successor.
-        if (!comparison.hasNextSection() || !comparison.isCurrent()) {
-          nextIndex++;
-          continue;
-        }
-        CompareDigests.Section section = comparison.takeSection(MAX_PAGE_BUCKET_COUNT, scratch);
-        if (section.digests().length > 0) {
-          senders.add(comparison);
-          sections.add(section);
-          byteCount += section.digests().length;
-        }
+      pageBytes = 0;
+      context
+          .loop()
+          .runInSlices(
+              SchedulingGroup.MAINTENANCE,
+              () -> addNextSection(senders, sections),
+              () -> sendDigests(senders, sections));
+    }
+
+    /** Returns false if the page is full or no comparison is left. */
+    private boolean addNextSection(
+        List<VoterComparison> senders, List<CompareDigests.Section> sections) {
+      if (nextIndex == passComparisons.size() || pageBytes >= scratch.capacity()) {
+        return false;
       }
+      VoterComparison comparison = passComparisons.get(nextIndex);
+      if (!comparison.hasNextSection() || !comparison.isCurrent()) {
+        nextIndex++;
+        return true;
+      }
+      CompareDigests.Section section = comparison.takeSection(MAX_PAGE_BUCKET_COUNT, scratch);
+      if (section.digests().length > 0) {
+        senders.add(comparison);
+        sections.add(section);
+        pageBytes += section.digests().length;
+      }
+      return true;
+    }
+
+    private void sendDigests(List<VoterComparison> senders, List<CompareDigests.Section> sections) {
       if (sections.isEmpty()) {
         finishPass();
       } else {
@@ -163,16 +195,23 @@ final class PeerSynchronizer {
           return;
         }
       }
-      context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, this::sendDigests);
+      collectDigests();
     }
 
     private void finishPass() {
-      isComparing = false;
       nextPassRound = startRound + pageCount / 2;
-      for (VoterComparison comparison : passComparisons) {
-        comparison.finishPass(startRound);
-        onProgress.accept(comparison.getPartition());
-      }
+      context
+          .loop()
+          .visitInSlices(
+              SchedulingGroup.MAINTENANCE,
+              passComparisons,
+              this::finishComparison,
+              () -> isComparing = false);
+    }
+
+    private void finishComparison(VoterComparison comparison) {
+      comparison.finishPass(startRound);
+      onProgress.accept(comparison.getPartition());
     }
   }
 

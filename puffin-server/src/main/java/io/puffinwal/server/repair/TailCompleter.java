@@ -126,12 +126,19 @@ final class TailCompleter {
     }
     isScanning = true;
     scanCount++;
-    for (Partition partition : table.getPartitions()) {
-      if (partition.isVoter() && partition.getDigests().takeScanRequest()) {
-        unscannedPartitions.add(partition.getDigests());
-      }
+    context
+        .loop()
+        .visitInSlices(
+            SchedulingGroup.MAINTENANCE,
+            table.getPartitions(),
+            this::addPartitionIfChanged,
+            this::continueScan);
+  }
+
+  private void addPartitionIfChanged(Partition partition) {
+    if (partition.isVoter() && partition.getDigests().takeScanRequest()) {
+      unscannedPartitions.add(partition.getDigests());
     }
-    context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, this::continueScan);
   }
 
   private void continueScan() {

@@ -75,7 +75,7 @@ public final class NodeReporter {
     this.stateStore = stateStore;
     this.repairStatus = repairStatus;
     this.isDiskSaturated = isDiskSaturated;
-    sizeScanner = new PartitionSizeScanner(partitions);
+    sizeScanner = new PartitionSizeScanner(loop, partitions);
     int stallSampleCount = (int) Math.max(1, stallTimeout.dividedBy(SAMPLE_INTERVAL));
     signal = new HealthSignal(stallSampleCount);
     writeStalls = new WriteStallDetector((long) WRITE_TIMEOUT_FACTOR * stallSampleCount);
