@@ -176,6 +176,12 @@ public final class Wire {
   /** Returns the CRC32C of {@code length} bytes at {@code offset}. */
   public static int computeCrc32c(ByteBuf buffer, int offset, int length) {
     CRC32C crc = new CRC32C();
+    updateCrc32c(crc, buffer, offset, length);
+    return (int) crc.getValue();
+  }
+
+  /** Adds {@code length} bytes at {@code offset} to {@code crc}. */
+  public static void updateCrc32c(CRC32C crc, ByteBuf buffer, int offset, int length) {
     if (buffer.hasArray()) {
       crc.update(buffer.array(), buffer.arrayOffset() + offset, length);
     } else if (buffer.nioBufferCount() == 1) {
@@ -183,7 +189,6 @@ public final class Wire {
     } else {
       crc.update(buffer.nioBuffer(offset, length));
     }
-    return (int) crc.getValue();
   }
 
   /** Returns a well-distributed function of {@code value}. Part of the format; never changes. */

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Divides a loop's CPU time among scheduling groups, in production and in simulation. At most one
@@ -24,6 +25,9 @@ public final class TaskScheduler {
   private final GroupSelector selector = new GroupSelector();
   private final List<ArrayDeque<Runnable>> queues =
       Arrays.stream(SchedulingGroup.values()).map(group -> new ArrayDeque<Runnable>()).toList();
+  private final Runnable sliceTask = this::runSlice;
+  private final Predicate<SchedulingGroup> hasTasksFilter = this::hasTasks;
+  private final Predicate<SchedulingGroup> appendOrTasksFilter = this::isAppendOrHasTasks;
   private boolean isSliceQueued;
   private boolean isSliceRunning;
   private long sliceStartNanos;
@@ -47,7 +51,7 @@ public final class TaskScheduler {
     queues.get(group.getIndex()).add(task);
     if (!isSliceQueued) {
       isSliceQueued = true;
-      loop.execute(this::runSlice);
+      loop.execute(sliceTask);
     }
   }
 
@@ -67,8 +71,11 @@ public final class TaskScheduler {
 
   /** Returns true if a group with tasks has had less than its share beside the appends. */
   public boolean isSliceDue() {
-    return selector.selectGroup(group -> group == SchedulingGroup.APPEND || hasTasks(group))
-        != SchedulingGroup.APPEND;
+    return selector.selectGroup(appendOrTasksFilter) != SchedulingGroup.APPEND;
+  }
+
+  private boolean isAppendOrHasTasks(SchedulingGroup group) {
+    return group == SchedulingGroup.APPEND || hasTasks(group);
   }
 
   private boolean hasTasks(SchedulingGroup group) {
@@ -76,7 +83,7 @@ public final class TaskScheduler {
   }
 
   private void runSlice() {
-    SchedulingGroup group = selector.selectGroup(this::hasTasks);
+    SchedulingGroup group = selector.selectGroup(hasTasksFilter);
     if (group != null) {
       isSliceRunning = true;
       sliceStartNanos = clock.getAsLong();
@@ -86,9 +93,9 @@ public final class TaskScheduler {
       isSliceRunning = false;
       selector.chargeGroup(group, Math.min(clock.getAsLong() - sliceStartNanos, MAX_CHARGE_NANOS));
     }
-    isSliceQueued = selector.selectGroup(this::hasTasks) != null;
+    isSliceQueued = selector.selectGroup(hasTasksFilter) != null;
     if (isSliceQueued) {
-      loop.execute(this::runSlice);
+      loop.execute(sliceTask);
     }
   }
 }

@@ -75,8 +75,8 @@ public final class Frames {
     int recordsStart = AppendFrame.HEADER_BYTES - HEADER_BYTES;
     int recordsEnd = recordsStart + recordBytes;
     CRC32C crc = new CRC32C();
-    crc.update(buffer.nioBuffer(bodyOffset, recordsStart));
-    crc.update(buffer.nioBuffer(bodyOffset + recordsEnd, bodyLength - recordsEnd));
+    Wire.updateCrc32c(crc, buffer, bodyOffset, recordsStart);
+    Wire.updateCrc32c(crc, buffer, bodyOffset + recordsEnd, bodyLength - recordsEnd);
     return (int) crc.getValue();
   }
 

@@ -219,34 +219,7 @@ class IoLoop implements EventLoop {
     try {
       boolean mayHaveWork = false;
       while (!isStopped) {
-        if (!mayHaveWork && parkUntilReadDeadline()) {
-          // The acknowledgements of a finished write precede the deferred reads.
-          runTasks();
-          if (!isStopped) {
-            flushConnections();
-          }
-          mayHaveWork = true;
-        }
-        if (mayHaveWork) {
-          monitor.startIteration();
-        }
-        long startNanos = System.nanoTime();
-        // For Netty, a negative timeout polls and 0 blocks indefinitely.
-        nettyLoop.run(mayHaveWork ? -1 : 0, TASK_SLICE_NANOS);
-        isWakeupRequired.lazySet(false);
-        runTasks();
-        // Only an iteration that has polled was busy for its whole duration.
-        boolean hasPolled = mayHaveWork;
-        boolean hasBacklog = hasPolled && (!tasks.isEmpty() || flushScheduler.hasReadBacklog());
-        mayHaveWork = !isStopped && flushConnections();
-        long busyNanos = excludePause(hasPolled ? System.nanoTime() - startNanos : 0);
-        if (pendingSlice != null) {
-          mayHaveWork = true;
-          if (!taskScheduler.chargeBacklog(busyNanos) || !hasBacklog) {
-            runSlices();
-          }
-        }
-        monitor.endIteration();
+        mayHaveWork = runIteration(mayHaveWork);
       }
       if (!hasFailed) {
         flushScheduler.flushConnections();
@@ -256,6 +229,43 @@ class IoLoop implements EventLoop {
     } finally {
       closeNettyLoop();
     }
+  }
+
+  /**
+   * Returns true if the next iteration must not block. In {@link #runUntilStopped}, this code would
+   * be interpreted for the first 60,000 iterations.
+   */
+  private boolean runIteration(boolean hasRemainingWork) {
+    boolean mayHaveWork = hasRemainingWork;
+    if (!mayHaveWork && parkUntilReadDeadline()) {
+      // The acknowledgements of a finished write precede the deferred reads.
+      runTasks();
+      if (!isStopped) {
+        flushConnections();
+      }
+      mayHaveWork = true;
+    }
+    if (mayHaveWork) {
+      monitor.startIteration();
+    }
+    long startNanos = System.nanoTime();
+    // For Netty, a negative timeout polls and 0 blocks indefinitely.
+    nettyLoop.run(mayHaveWork ? -1 : 0, TASK_SLICE_NANOS);
+    isWakeupRequired.lazySet(false);
+    runTasks();
+    // Only an iteration that has polled was busy for its whole duration.
+    boolean hasPolled = mayHaveWork;
+    boolean hasBacklog = hasPolled && (!tasks.isEmpty() || flushScheduler.hasReadBacklog());
+    mayHaveWork = !isStopped && flushConnections();
+    long busyNanos = excludePause(hasPolled ? System.nanoTime() - startNanos : 0);
+    if (pendingSlice != null) {
+      mayHaveWork = true;
+      if (!taskScheduler.chargeBacklog(busyNanos) || !hasBacklog) {
+        runSlices();
+      }
+    }
+    monitor.endIteration();
+    return mayHaveWork;
   }
 
   private boolean flushConnections() {

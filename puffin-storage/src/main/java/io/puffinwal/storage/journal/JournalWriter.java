@@ -36,6 +36,7 @@ public final class JournalWriter {
   private final Runnable onDurable;
   private final ByteBuf entries = new VarIntBuffer();
   private final ByteBuf header = Unpooled.buffer(BatchHeader.SIZE_BYTES);
+  private final Runnable writeTask = this::writeBatchOrDelay;
   private List<Runnable> batchCallbacks = new ArrayList<>();
   private DiskMark durableMark;
   private long incarnation;
@@ -108,7 +109,7 @@ public final class JournalWriter {
 
       stream.appendZeros(BatchHeader.SIZE_BYTES);
       if (!isWriting) {
-        loop.execute(this::writeBatchOrDelay);
+        loop.execute(writeTask);
       }
     }
     return batchOffset;
@@ -170,7 +171,7 @@ public final class JournalWriter {
   private void endDelay() {
     delayTimer = null;
     // The frames that other threads have queued join the batch.
-    loop.execute(this::writeBatchOrDelay);
+    loop.execute(writeTask);
   }
 
   private void writeBatch(long startNanos) {
