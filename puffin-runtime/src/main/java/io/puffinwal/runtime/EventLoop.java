@@ -45,8 +45,8 @@ public interface EventLoop extends Executor {
     executeInGroup(
         group,
         () -> {
-          while (step.getAsBoolean()) {
-            if (shouldYield()) {
+          for (int count = 1; step.getAsBoolean(); count++) {
+            if (count % TaskScheduler.STEPS_PER_YIELD_CHECK == 0 && shouldYield()) {
               runInSlices(group, step, onComplete);
               return;
             }

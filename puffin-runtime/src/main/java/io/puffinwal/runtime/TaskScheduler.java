@@ -15,6 +15,9 @@ public final class TaskScheduler {
   /** The unit of time in which work other than live appends runs. */
   public static final long SLICE_NANOS = 200_000;
 
+  /** A check reads the clock, which costs as much as a short step. */
+  public static final int STEPS_PER_YIELD_CHECK = 16;
+
   private static final long SIMULATED_STEP_NANOS = SLICE_NANOS / 16;
 
   /** A longer slice is usually a pause of the process, which must not suspend one group. */

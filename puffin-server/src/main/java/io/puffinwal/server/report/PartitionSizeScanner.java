@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Sums the stored records of each partition, in repeated passes. Not thread-safe. */
 final class PartitionSizeScanner {
   private static final int MAX_REPLICAS_PER_CALL = 500;
-  private static final int MAX_REPLICAS_PER_STEP = 32;
+  private static final int MAX_REPLICAS_PER_STEP = 8;
 
   private final EventLoop loop;
   private final List<Partition> partitions;

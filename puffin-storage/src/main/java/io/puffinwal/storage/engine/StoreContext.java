@@ -1,6 +1,7 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.TaskScheduler;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.journal.JournalWriter;
 import io.puffinwal.storage.stream.FailureLatch;
@@ -22,9 +23,6 @@ record StoreContext(
     DamageHandler damageHandler,
     ExtentReader reader,
     TaskRunner tasks) {
-  /** A check reads the clock, which costs as much as a short step. */
-  private static final int STEPS_PER_YIELD_CHECK = 16;
-
   /** Runs {@code task} in the group of {@link #tasks}, unless the store has stopped by then. */
   void executeStep(Runnable task) {
     loop.executeInGroup(
@@ -44,7 +42,7 @@ record StoreContext(
     executeStep(
         () -> {
           for (int count = 1; step.getAsBoolean(); count++) {
-            if (count % STEPS_PER_YIELD_CHECK == 0 && loop.shouldYield()) {
+            if (count % TaskScheduler.STEPS_PER_YIELD_CHECK == 0 && loop.shouldYield()) {
               runSteps(step, onComplete);
               return;
             }
