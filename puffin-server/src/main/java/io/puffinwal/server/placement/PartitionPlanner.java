@@ -257,7 +257,8 @@ public final class PartitionPlanner {
     if (node.assessment.isFull()) {
       return canRelieveFullNode(plan, target, partition);
     }
-    return (!node.assessment.isDown() && !plan.getMember(partition).isVoter())
+    return node.assessment.isDown()
+        || !plan.getMember(partition).isVoter()
         || plan.hasSpaceForPartition(target, partition, MAX_SPACE_FRACTION);
   }
 
