@@ -106,6 +106,47 @@ class HighOccupancyScenarioTest extends AffinityScenario {
     assertThat(cluster.getOperator().findHealthProblem()).isNull();
   }
 
+  /**
+   * With the other node of its zone down, a node has space for 85 of 150 parts of the records. A
+   * second zone's outage makes it necessary for each commit, so it then admits about that share.
+   */
+  @RepeatedTest(1)
+  void fullSubstituteThrottlesAppendsOnlyWhileAnotherZoneIsDown() {
+    SimulatedNode node = getVoter(ZONE_A);
+    SimulatedNode substitute = getSpare(ZONE_A);
+    List<SimulatedNode> zoneNodes = List.of(getVoter(ZONE_B), getSpare(ZONE_B));
+
+    node.crash();
+    long normalCount = countCommitsInRetentionPeriod();
+    assertThat(getLivePercent(substitute)).isGreaterThan(80);
+    assertThat(countPath(RarePath.APPEND_STORAGE_FULL)).isZero();
+
+    zoneNodes.forEach(SimulatedNode::crash);
+    assertThat(countCommitsInRetentionPeriod()).isGreaterThan(normalCount * 2 / 5);
+
+    zoneNodes.forEach(SimulatedNode::start);
+    runMillis(10_000);
+    long refusalCount = countPath(RarePath.APPEND_STORAGE_FULL);
+    node.start();
+    runMillis(60_000);
+
+    assertThat(countPath(RarePath.APPEND_STORAGE_FULL)).isEqualTo(refusalCount);
+    assertThat(cluster.getOperator().findHealthProblem()).isNull();
+  }
+
+  private long countCommitsInRetentionPeriod() {
+    long startCount = countCommits();
+    runMillis(RETENTION_SECONDS * 1000);
+    return countCommits() - startCount;
+  }
+
+  private long countCommits() {
+    return clients.stream()
+        .flatMap(client -> client.listWriters().stream())
+        .mapToLong(SimulatedWriter::getCommittedEndSequence)
+        .sum();
+  }
+
   private static long getLivePercent(SimulatedNode node) {
     StoreStatistics statistics = node.getStore().getStatistics();
     return 100 * statistics.liveBytes() / statistics.capacityBytes();
