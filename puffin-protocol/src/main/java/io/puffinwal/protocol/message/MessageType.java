@@ -68,6 +68,7 @@ public enum MessageType {
   SYNCHRONIZE_RESPONSE(33, Right.NONE),
   CHECK_RANGES(38, Right.PEER),
   CHECK_RANGES_RESPONSE(39, Right.NONE),
+  HEAP_USAGE(212, Right.PEER),
 
   /** A node checks the right to each log when it binds the log's slot. */
   BIND_SLOTS(120, Right.WRITE_ANY),

@@ -27,6 +27,8 @@ import java.util.List;
  * @param isDiskSaturated true if its recent fsyncs were slow only because of their size
  * @param failingVoterIds the voters that have failed its repair requests on every route for 5 s,
  *     and so keep its tombstones from expiring (R15); empty below feature level 6
+ * @param hasBlockingTombstones true if it is at its replica limit and has tombstones; false below
+ *     feature level 6
  */
 public record NodeReport(
     @Field(1) long generationSum,
@@ -51,7 +53,8 @@ public record NodeReport(
     @Field(20) boolean isReadStalled,
     @Field(21) long missingOrphanRecordCount,
     @Field(74) boolean isDiskSaturated,
-    @Field(63) List<String> failingVoterIds)
+    @Field(63) List<String> failingVoterIds,
+    @Field(99) boolean hasBlockingTombstones)
     implements Message {
   /** The encoded size of the records that the node stores of one partition. */
   public record PartitionSize(@Field(1) int partition, @Field(2) long storedBytes) {}

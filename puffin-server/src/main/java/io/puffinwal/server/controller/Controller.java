@@ -258,7 +258,7 @@ final class Controller {
             detector.getObservations(),
             isBalanceDue,
             tick - tombstoneGenerationStartTick
-                >= ControllerSettings.toTicks(settings.tombstoneGenerationInterval()));
+                >= settings.getTombstoneGenerationTicks(detector.hasBlockingTombstones()));
     return state -> planner.planState(state, request);
   }
 

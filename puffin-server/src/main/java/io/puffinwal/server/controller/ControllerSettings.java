@@ -36,11 +36,22 @@ public record ControllerSettings(
   /** The controller counts these instead of elapsed time, so its own pause expires nothing. */
   static final Duration TICK = Duration.ofMillis(100);
 
+  /** Writers must renew their leases once per generation, which takes 3 s for 40,000 new ones. */
+  private static final Duration URGENT_TOMBSTONE_GENERATION_INTERVAL = Duration.ofSeconds(5);
+
   private static final int MILD_SLOWNESS_STALL_COUNT = 8;
   private static final int RECENT_SLOWNESS_RECOVERY_COUNT = 12;
 
   static long toTicks(Duration duration) {
     return Math.max(1, duration.toNanos() / TICK.toNanos());
+  }
+
+  /** Returns the length of a tombstone generation, which is short while nodes need their heap. */
+  long getTombstoneGenerationTicks(boolean hasBlockingTombstones) {
+    long ticks = toTicks(tombstoneGenerationInterval);
+    return hasBlockingTombstones
+        ? Math.min(ticks, toTicks(URGENT_TOMBSTONE_GENERATION_INTERVAL))
+        : ticks;
   }
 
   /** Returns how long slowness must last, unless it is that of a severely slow disk. */

@@ -90,6 +90,8 @@ final class FailureDetector {
   /** The first observed version of the cluster state that has {@code lastNodes}. */
   private long nodeChangeVersion;
 
+  private boolean hasBlockingTombstones;
+
   FailureDetector(ControllerSettings settings, PeerMonitor monitor, RecoveryBackoff backoff) {
     this.settings = settings;
     restartTicks = ControllerSettings.toTicks(settings.restartTimeout());
@@ -110,6 +112,11 @@ final class FailureDetector {
         observedNodeById,
         hasStoredNodeChanges ? lastNodes : Map.of(),
         2 * settings.getStallTicks());
+  }
+
+  /** Returns true if any node has just reported {@link NodeReport#hasBlockingTombstones}. */
+  boolean hasBlockingTombstones() {
+    return hasBlockingTombstones;
   }
 
   /** Returns why the node has its observed condition. */
@@ -146,6 +153,7 @@ final class FailureDetector {
       }
     }
     outliers.advanceTick(reports);
+    hasBlockingTombstones = reports.values().stream().anyMatch(NodeReport::hasBlockingTombstones);
     if (!state.partitions().equals(lastPartitions)) {
       lastPartitions = state.partitions();
       rejoiningNodeIds = findRejoiningNodeIds(state);

@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * R19: finds and repairs the differences between this node's replicas and those of the other
@@ -88,6 +89,11 @@ final class AntiEntropy {
           .forEach(comparison -> getPeer(comparison).getComparisons().add(comparison));
       updateStatus(synchronizer.getPartition());
     }
+  }
+
+  /** Returns the other voters of this node's partitions. */
+  Set<String> getPeerIds() {
+    return peers.keySet();
   }
 
   void removeUnusedPeers() {

@@ -56,6 +56,8 @@ public final class RepairService {
 
   public void start(Dispatcher dispatcher) {
     antiEntropy.registerHandlers(dispatcher);
+    var heapUsage = new HeapUsageExchange(context);
+    heapUsage.registerHandlers(dispatcher);
     dispatcher.register(
         MessageType.CHECK_RANGES, CheckRanges.class, historyReleaser::handleCheckRanges);
     dispatcher.register(
@@ -85,6 +87,7 @@ public final class RepairService {
             () -> {
               antiEntropy.startRound();
               tailCompleter.startScan();
+              heapUsage.startRound(antiEntropy.getPeerIds());
             });
   }
 
@@ -101,7 +104,8 @@ public final class RepairService {
         backfiller.getRepairedBytes(),
         backfiller.getRepairedRecordCount(),
         generationSum,
-        voterRequests.getFailures().listFailingNodeIds());
+        voterRequests.getFailures().listFailingNodeIds(),
+        context.table().getLimit().hasBlockingTombstones());
   }
 
   private void updatePartition(int index) {

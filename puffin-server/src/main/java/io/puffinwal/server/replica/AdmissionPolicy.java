@@ -5,6 +5,7 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ExceededQuota;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.HeapUsage.Level;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.protocol.message.Seal;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>As the disk fills, it refuses in this order: repair, urgent repair, live records, the records
  * of a draining segment or an internal log and new logs, and recovered tails. {@link ReplicaLimit}
- * has the order for the heap.
+ * has the order for the heap, in which a writer is also refused what no quorum has heap for.
  */
 public final class AdmissionPolicy {
   /** The origin of records. */
@@ -62,6 +63,7 @@ public final class AdmissionPolicy {
   private final ReplicaTable table;
   private final LogStore store;
   private final ReplicaLimit heap;
+  private final PeerHeapUsage peerUsage;
   private final QuotaTable quotas;
   private final LongSupplier nanoClock;
   private final Map<String, Long> warnedGenerationsByProblem = new HashMap<>();
@@ -77,6 +79,11 @@ public final class AdmissionPolicy {
     this.heap = heap;
     this.quotas = quotas;
     this.nanoClock = nanoClock;
+    peerUsage = new PeerHeapUsage(store.getNodeId());
+  }
+
+  public PeerHeapUsage getPeerUsage() {
+    return peerUsage;
   }
 
   /** Decides on new records for {@code id}, whose replica may not exist yet. */
@@ -172,11 +179,18 @@ public final class AdmissionPolicy {
   }
 
   private boolean refusesFirstRecord(QuorumLogId id, ReplicaState state) {
-    boolean isRefused = heap.refusesRecords(id, state);
-    if (isRefused) {
-      logHeapRefusal("Refusing appends to logs with too many segments");
+    if (state.position().end() > 0) {
+      return false;
     }
-    return isRefused;
+    if (heap.refusesRecords(id, state, heap.getLevel())) {
+      logHeapRefusal("Refusing appends to logs with too many segments");
+      return true;
+    }
+    return heap.refusesRecords(id, state, findQuorumLevel(id.partition()));
+  }
+
+  private Level findQuorumLevel(int partition) {
+    return peerUsage.findQuorumLevel(table.getPartition(partition).getMembership());
   }
 
   /**
@@ -225,12 +239,16 @@ public final class AdmissionPolicy {
 
   /** Returns true if a writer's binding may create a replica. */
   boolean admitsSegment(QuorumLogId id) {
-    return !lacksDiskSpace(id, /* isDraining= */ false) && !heap.refusesSegments();
+    return !lacksDiskSpace(id, /* isDraining= */ false) && hasHeapForSegment(id.partition());
   }
 
-  /** Returns true if {@link #admitsSegment} holds for every log. */
-  boolean admitsAllSegments() {
-    return !store.isFull() && !heap.refusesSegments();
+  /** Returns true if {@link #admitsSegment} holds for every log in {@code partition}. */
+  boolean admitsAllSegments(int partition) {
+    return !store.isFull() && hasHeapForSegment(partition);
+  }
+
+  private boolean hasHeapForSegment(int partition) {
+    return !heap.refusesSegments() && findQuorumLevel(partition) != Level.ABOVE_LIMIT;
   }
 
   /** Returns true if a write may run that only tidies up state, and can wait without harm. */

@@ -173,7 +173,10 @@ final class FrameService {
     RecordBatch duplicates =
         replica == null ? null : DuplicateVerifier.findDuplicates(frame, entry, replica);
     // A full node creates no replica for a binding.
-    boolean isFull = replica == null && admission == Result.OK && !policy.admitsAllSegments();
+    boolean isFull =
+        replica == null
+            && admission == Result.OK
+            && !policy.admitsAllSegments(frame.getHeader().partition());
     // An entry whose duplicates cannot be compared is refused like a corrupt one.
     boolean isVerifiable =
         replica == null || duplicates == null || verifier.canVerify(replica, duplicates);

@@ -16,6 +16,7 @@ import java.util.List;
  * @param generationSum the sum of the generations that the partition counts refer to. For some
  *     milliseconds after a change, it is less than that of the node's cluster state
  * @param failingVoterIds see {@link io.puffinwal.protocol.message.NodeReport#failingVoterIds}
+ * @param hasBlockingTombstones see {@link ReplicaLimit#hasBlockingTombstones}
  */
 public record RepairStatus(
     int voterCount,
@@ -27,4 +28,5 @@ public record RepairStatus(
     long repairedBytes,
     long repairedRecordCount,
     long generationSum,
-    List<String> failingVoterIds) {}
+    List<String> failingVoterIds,
+    boolean hasBlockingTombstones) {}

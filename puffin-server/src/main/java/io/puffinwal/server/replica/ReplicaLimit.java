@@ -6,6 +6,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.HeapUsage.Level;
 import io.puffinwal.server.session.SessionLimits;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.HashMap;
@@ -71,6 +72,7 @@ public final class ReplicaLimit {
   private long entryBytes;
   private long cursorBytes;
   private long heldSegmentCount;
+  private long tombstoneCount;
 
   ReplicaLimit(ReplicaTable table, SessionLimits limits) {
     this.limits = limits;
@@ -83,6 +85,7 @@ public final class ReplicaLimit {
   void recordTransition(QuorumLogId id, ReplicaState previous, ReplicaState state) {
     entryBytes += state.entry().length - previous.entry().length;
     cursorBytes += state.cursors().getSizeBytes() - previous.cursors().getSizeBytes();
+    tombstoneCount += (state.isDeleted() ? 1 : 0) - (previous.isDeleted() ? 1 : 0);
     int change = countSegment(id, state) - countSegment(id, previous);
     if (change != 0 && segmentCountsByName.merge(id.name(), change, Integer::sum) == 0) {
       segmentCountsByName.remove(id.name());
@@ -171,22 +174,36 @@ public final class ReplicaLimit {
     return getUsedRatio() >= usedRatio && getTotalRatio() >= usedRatio * takeoverLimitRatio;
   }
 
-  /** Returns true if the segment {@code id}, whose state is {@code state}, must stay empty. */
-  boolean refusesRecords(QuorumLogId id, ReplicaState state) {
-    return refusesRecords(id, state, 0);
+  /** Returns what this node refuses because of its own usage. */
+  public Level getLevel() {
+    return refusesSegments() ? Level.ABOVE_LIMIT : getRecordLevel(0);
+  }
+
+  /** Returns true if the expiry of tombstones may end refusals. */
+  public boolean hasBlockingTombstones() {
+    return tombstoneCount > 0 && refusesLogs();
   }
 
   /** Like {@link #refusesRecords}, for a relay for which a reader waits. */
   boolean refusesRelayedRecords(QuorumLogId id, ReplicaState state) {
-    return refusesRecords(id, state, RELAY_MARGIN_RATIO);
+    return refusesRecords(id, state, getRecordLevel(RELAY_MARGIN_RATIO));
   }
 
-  private boolean refusesRecords(QuorumLogId id, ReplicaState state, double marginRatio) {
-    if (state.position().end() > 0 || getUsedRatio() < 3.0 / 4 + marginRatio) {
+  private Level getRecordLevel(double marginRatio) {
+    double usedRatio = getUsedRatio() - marginRatio;
+    if (usedRatio >= 1) {
+      return Level.AT_LIMIT;
+    }
+    return usedRatio >= 3.0 / 4 ? Level.HIGH : Level.LOW;
+  }
+
+  /** Returns true if the segment {@code id} must stay empty at {@code level}. */
+  boolean refusesRecords(QuorumLogId id, ReplicaState state, Level level) {
+    if (level == Level.LOW || state.position().end() > 0) {
       return false;
     }
     int otherCount = segmentCountsByName.getOrDefault(id.name(), 0) - countSegment(id, state);
-    return otherCount >= (getUsedRatio() < 1 + marginRatio ? LONG_LOG_SEGMENT_COUNT : 1);
+    return otherCount >= (level == Level.HIGH ? LONG_LOG_SEGMENT_COUNT : 1);
   }
 
   String describeLimit(String problem) {

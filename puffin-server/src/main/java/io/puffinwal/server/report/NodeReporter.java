@@ -132,16 +132,17 @@ public final class NodeReporter {
         pendingReadSampleCount >= READ_TIMEOUT_SAMPLE_COUNT,
         repair.missingOrphanRecordCount(),
         isDiskSaturated.getAsBoolean(),
-        stateStore.getState().featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL
-            ? repair.failingVoterIds()
-            : List.of());
+        hasFieldsOfLevel6() ? repair.failingVoterIds() : List.of(),
+        hasFieldsOfLevel6() && repair.hasBlockingTombstones());
   }
 
   /** Returns the queue delay for writers, which is 0 below the feature level of its fields. */
   public QueueDelay getQueueDelay() {
-    return stateStore.getState().featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL
-        ? signal.getQueueDelay()
-        : new QueueDelay(0, 0);
+    return hasFieldsOfLevel6() ? signal.getQueueDelay() : new QueueDelay(0, 0);
+  }
+
+  private boolean hasFieldsOfLevel6() {
+    return stateStore.getState().featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL;
   }
 
   /** See {@link NodeReport#isDiskStalled}. */

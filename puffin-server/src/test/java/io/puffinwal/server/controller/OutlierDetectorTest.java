@@ -61,6 +61,7 @@ class OutlierDetectorTest {
         false,
         0,
         false,
-        List.of());
+        List.of(),
+        false);
   }
 }

@@ -34,13 +34,15 @@ class RequestMetricsTest {
   @Test
   void estimatesMissingBytesFromAppendedAndRepairedRecords() {
     assertThat(
-            metrics.estimateMissingBytes(new RepairStatus(1, 0, 0, 50, 0, 0, 0, 0, 0, List.of())))
+            metrics.estimateMissingBytes(
+                new RepairStatus(1, 0, 0, 50, 0, 0, 0, 0, 0, List.of(), false)))
         .isZero();
 
     metrics.recordAppend(3, 100);
 
     assertThat(
-            metrics.estimateMissingBytes(new RepairStatus(1, 0, 0, 50, 0, 0, 300, 1, 0, List.of())))
+            metrics.estimateMissingBytes(
+                new RepairStatus(1, 0, 0, 50, 0, 0, 300, 1, 0, List.of(), false)))
         .isEqualTo(5000);
   }
 }

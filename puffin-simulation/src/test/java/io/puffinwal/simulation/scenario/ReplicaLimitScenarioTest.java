@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.StorageFullException;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.server.replica.ReplicaLimit;
 import io.puffinwal.server.session.SessionLimits;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.workload.Operation;
@@ -21,7 +23,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.api.parallel.Resources;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Constant takeovers keep the replicas of a node within its limit. */
 @Tag("slow")
@@ -110,6 +111,7 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
   @RepeatedTest(2)
   void nodeWithASmallerHeapKeepsItsLimitWithoutAReader() {
     startClusterWithLargerHeapInZoneA();
+    dropHeapUsage();
 
     assertZoneBKeepsItsLimitDuringTakeovers();
   }
@@ -117,6 +119,7 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
   @RepeatedTest(2)
   void nodeWithASmallerHeapKeepsItsLimitWithATail() {
     startClusterWithLargerHeapInZoneA();
+    dropHeapUsage();
     startClient().tailRecords(log, 0);
 
     assertZoneBKeepsItsLimitDuringTakeovers();
@@ -125,6 +128,7 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
   @RepeatedTest(2)
   void queryCompletesBesideANodeAtItsLimitDuringAZoneOutage() {
     startClusterWithLargerHeapInZoneA();
+    dropHeapUsage();
     startClient().tailRecords(log, 0);
     takeOverWithoutTruncation();
     Runnable reconnectZone = isolateZone(ZONE_C);
@@ -146,6 +150,7 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
     startClusterWithLargerHeapInZoneA(
         SessionLimits.EMBEDDED.withMaxReplicaBytes(
             (long) maxCopyCount * ReplicaLimit.HEAP_BYTES_PER_REPLICA));
+    dropHeapUsage();
     expectsProgress = false;
     startClient().tailRecords(log, 0);
     isolateZone(ZONE_C);
@@ -166,9 +171,6 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
 
   @Test
   @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "The query needs a relay, which the only other reachable node refuses at its limit",
-      withExceptions = AssertionError.class)
   void queryCompletesBesideANodeAtItsLimitWhileAZoneIsUnreachable() {
     startClusterWithLargerHeapInZoneA();
     startClient().tailRecords(log, 0);
@@ -184,9 +186,6 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
 
   @Test
   @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "A takeover needs a copy of the tail, for which the only other voter has no heap",
-      withExceptions = AssertionError.class)
   void takeoversCompleteAtTheBoundOfCopiesDuringAZoneOutage() {
     startClusterWithLargerHeapInZoneA(
         SessionLimits.EMBEDDED.withMaxReplicaBytes(
@@ -202,6 +201,23 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
       sendRecords(open.getValue(), 1);
       runMillis(2100);
     }
+  }
+
+  @RepeatedTest(2)
+  void nodeAcceptsRecordsOnceAnotherVoterHasHeapForThem() {
+    startClusterWithLargerHeapInZoneA();
+    takeOverWithoutTruncation();
+    isolateZone(ZONE_C);
+    AppendHistory append = sendRecords(waitForValue(client.openWriter(log, 0)), 1).getFirst();
+    runMillis(5000);
+    assertThat(storesRecord(getVoter(ZONE_A), append)).isFalse();
+
+    SimulatedNode node = getVoter(ZONE_B);
+    node.setMaxReplicaCount(MAX_REPLICA_COUNT);
+    node.crash();
+    node.start();
+
+    waitUntil(append::isAcknowledged);
   }
 
   /** The simulator discards logs unless {@code slf4j.provider} names this provider. */
@@ -231,6 +247,11 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
     long generationCount = cluster.getState().tombstoneGeneration() - startGeneration + 1;
     assertThat(output.toString(UTF_8).lines().filter(line -> line.contains("repair wait")).count())
         .isBetween(1L, generationCount);
+  }
+
+  /** Without these messages, as below feature level 6, each node has only its own limits. */
+  private void dropHeapUsage() {
+    dropMessages(matchType(MessageType.HEAP_USAGE));
   }
 
   private void startClusterWithLargerHeapInZoneA() {

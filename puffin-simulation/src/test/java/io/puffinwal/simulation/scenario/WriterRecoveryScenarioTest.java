@@ -18,6 +18,7 @@ import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import io.puffinwal.storage.StoredLog;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -25,7 +26,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R29: a writer without a clone recovers after the loss of all its connections. */
 class WriterRecoveryScenarioTest extends Scenario {
@@ -151,31 +151,17 @@ class WriterRecoveryScenarioTest extends Scenario {
     }
   }
 
-  /** Each expiry of tombstones admits some of the logs, in no particular order. */
-  @RepeatedTest(2)
-  void repeatedLossesKeepTheHeapBoundAndTruncationsEndTheWait() {
-    List<AppendHistory> appends = truncateLogsAfterRepeatedLosses();
-
-    // The first expiry follows the truncations by about 48 s, and the second by 78 s.
-    scheduler.runFor(TIMEOUT);
-    assertThat(appends).anyMatch(AppendHistory::isAcknowledged);
-    runMillis(25_000);
-    assertThat(appends).allMatch(AppendHistory::isAcknowledged);
-  }
-
-  /** About a third of the seeds need the second expiry. */
+  /** Tombstones expire after about 20 s, and those of the logs that this admits 15 s later. */
   @Test
   @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value =
-          "R15: a truncated segment counts toward the replica limit until its tombstone expires",
-      withExceptions = AssertionError.class)
-  void truncationsEndEveryWaitWithinTheTimeout() {
+  void repeatedLossesKeepTheHeapBoundAndTruncationsEndEveryWait() {
     for (long seed = 1; seed <= 30; seed++) {
       scheduler = new Scheduler(seed, null);
       List<AppendHistory> appends = truncateLogsAfterRepeatedLosses();
 
-      waitUntil(() -> appends.stream().allMatch(AppendHistory::isAcknowledged));
+      scheduler.runUntil(
+          () -> appends.stream().allMatch(AppendHistory::isAcknowledged), Duration.ofSeconds(40));
+      assertThat(appends).as("seed=%d", seed).allMatch(AppendHistory::isAcknowledged);
     }
   }
 

@@ -509,7 +509,8 @@ class AdminClientTest {
         report.isReadStalled(),
         report.missingOrphanRecordCount(),
         report.isDiskSaturated(),
-        List.of());
+        List.of(),
+        false);
   }
 
   private HealthReport checkHealth() {
