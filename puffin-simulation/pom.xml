@@ -49,7 +49,7 @@
               <goal>test</goal>
             </goals>
             <configuration>
-              <test>ReplicaLimitScenarioTest#repairLogs*</test>
+              <test>ReplicaLimitScenarioTest#repairLogs*,ControllerLogScenarioTest</test>
               <reportNameSuffix>logs</reportNameSuffix>
               <systemPropertyVariables>
                 <slf4j.provider>org.slf4j.simple.SimpleServiceProvider</slf4j.provider>

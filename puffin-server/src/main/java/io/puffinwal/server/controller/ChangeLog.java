@@ -23,10 +23,7 @@ final class ChangeLog {
       NodeInfo previousNode = previous.nodes().get(node.id());
       if (previousNode != null && previousNode.condition() != node.condition()) {
         LOGGER.info(
-            "Node {} is {}: {}",
-            node.id(),
-            node.condition(),
-            detector.describeCondition(node.id()));
+            "Node {} is {}: {}", node.id(), node.condition(), detector.describeCondition(node));
       }
     }
     if (!state.partitions().equals(previous.partitions())) {

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.server.placement.NodeAssessment;
 import io.puffinwal.server.placement.PartitionPlanner;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,11 @@ final class FailureDetector {
   /** What is remembered about a node between ticks. */
   private static final class Observation {
     NodeInfo.Condition condition = NodeInfo.Condition.HEALTHY;
+
+    /** The evidence for each condition, from the last tick in which the node had it. */
+    final Map<NodeInfo.Condition, String> causeByCondition =
+        new EnumMap<>(NodeInfo.Condition.class);
+
     boolean isSuspect;
     long healthyTicks;
 
@@ -119,9 +125,16 @@ final class FailureDetector {
     return hasBlockingTombstones;
   }
 
-  /** Returns why the node has its observed condition. */
-  String describeCondition(String nodeId) {
-    Observation observation = getObservation(nodeId);
+  /**
+   * Returns why {@code node} has its published condition, which may have ended during the write.
+   */
+  String describeCondition(NodeInfo node) {
+    return getObservation(node.id())
+        .causeByCondition
+        .getOrDefault(node.condition(), "an earlier controller has observed that");
+  }
+
+  private String describeObservation(String nodeId, Observation observation) {
     if (peerReports.isExcluded(nodeId)) {
       return "it answers the controller, but not the requests of its peers. Check its network, including the MTU";
     }
@@ -261,6 +274,8 @@ final class FailureDetector {
       observation.condition = NodeInfo.Condition.HEALTHY;
       observation.isSuspect |= observation.fullTicks > 0 || verdict.isDiskSlow();
     }
+    observation.causeByCondition.put(
+        observation.condition, describeObservation(nodeId, observation));
     observation.healthyTicks = isDegraded(observation) ? 0 : observation.healthyTicks + 1;
   }
 
