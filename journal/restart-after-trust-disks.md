@@ -1,6 +1,6 @@
 # A restart soon after `trust-disks` waits again for the lost node
 
-2027-01-09. Open.
+2027-01-09. Fixed on 2027-01-10 by the [loss flag](#the-loss-flag).
 
 **Found by** an independent tester (a model), core part, in 1 of 9 rounds. All nodes were killed 0.5 s after `trust-disks` had given up a1. After their start, 512 partitions reported `SOURCE_MISSING` for a1,
 and health asked for a second `trust-disks`. No record was lost.
@@ -26,8 +26,19 @@ It is not released, because it relaxes R18: the installed set was never proposed
 
 **Not built:** a loss flag in the commit set's entry. It changes the stored format and the sufficiency of sources (R21).
 
-## What the loss flag needs
+## The loss flag
 
-2027-01-10, from reading the code; nothing was built. `completeJoin` would set the flag on the replaced lost member's entry, from feature level 6 on, and `findUncoveredEntries` would count a flagged entry that is not continuous as lost.
-The flag must also reach `MembershipCodec`, the entry's hash and `equals`, `HistoryMerger`, which keeps a loss only for members, and `DiskTrust`, which must be able to revoke it.
-It must be cleared when the node joins or is named as a standby again, and `completeBarrier` rebuilds every entry. The simulator's `SourceRule` and the membership model need the same rule before their seeds are evidence.
+From feature level 6 on, the join that replaces a lost member marks that node's entry in the commit set, and a marked entry counts as having answered. The mark ends with the entry, when the node joins or a barrier installs it as a standby,
+and in a rebuild, because the node may have rejoined in another history. The sets themselves are unchanged, so R18 is not relaxed. The commit set's encoding gets a mask only while an entry is marked, and other states keep their bytes and checksums.
+
+**Safety (R21).** A node that is not its zone's last voter answers a join with no replica. So the mark gives the joiner exactly what it would receive if that node started with an empty disk: the answer of a node that is not continuous.
+R21 already accepts that answer, and no operator is involved in it. Such an answer is worthless, which R21 tolerates for the nodes of a faulty minority of zones, and this node's disk is known to be lost. Before the substitute's join it counted in the same way.
+The mark does not count toward a lost quorum, because the substitute has merged sufficient sources. So it never causes `STATE_LOST`.
+
+I first planned two more conditions: that the substitute has answered, and that no other zone has a lost member. The argument needs neither, and the rule for sources already requires the first wherever it matters.
+
+**Evidence.** The former expected failure passes in five seeds. The membership model was no evidence at first: a counter showed that only 2 reads in its 50,000 seeds depended on a mark.
+A second test now starts each seed with such a replacement and stops most nodes. In 2,000 seeds each, 611, 528 and 344 reads depend on it, with 3 x 2, 3 x 3 and 5 x 2 nodes, and none violates the invariant. The model's faulty zones are fixed, so it does not try a second fault in another zone.
+The simulator's `SourceRule`, which decides when a wait is excused, has the same addition and so became stricter.
+
+`mustExcludeLostMember` is now needed only at feature level 5, and can go with it.

@@ -79,7 +79,7 @@ record SourceRule(Membership membership, Set<String> downNodeIds) {
   }
 
   private boolean countsAsAnswered(CommitSet.Entry entry) {
-    return !downNodeIds.contains(entry.nodeId()) || isLost(entry);
+    return !downNodeIds.contains(entry.nodeId()) || isLost(entry) || entry.isLost();
   }
 
   private boolean isLost(CommitSet.Entry entry) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,14 @@ public record CommitSet(List<Entry> entries, long installedMask, List<Long> pend
    * One node.
    *
    * @param isContinuous true if no process has started on the node since it joined or was named
+   * @param isLost true if the node was a lost member (R20) when a substitute replaced it. Set only
+   *     from feature level 6 on, and never together with {@code isContinuous}
    */
-  public record Entry(int zoneIndex, String nodeId, boolean isContinuous) {}
+  public record Entry(int zoneIndex, String nodeId, boolean isContinuous, boolean isLost) {
+    public Entry(int zoneIndex, String nodeId, boolean isContinuous) {
+      this(zoneIndex, nodeId, isContinuous, false);
+    }
+  }
 
   public CommitSet {
     entries = List.copyOf(entries);
@@ -187,12 +194,27 @@ public record CommitSet(List<Entry> entries, long installedMask, List<Long> pend
     return withEntries(entries.stream().filter(filter.negate()).toList());
   }
 
-  CommitSet withContinuity(String nodeId, boolean isContinuous) {
-    List<Entry> newEntries = new ArrayList<>(entries);
-    newEntries.replaceAll(
+  CommitSet endContinuity(String nodeId) {
+    return replaceEntries(
         entry ->
-            entry.nodeId.equals(nodeId) ? new Entry(entry.zoneIndex, nodeId, isContinuous) : entry);
-    return new CommitSet(newEntries, installedMask, pendingMasks);
+            entry.nodeId.equals(nodeId)
+                ? new Entry(entry.zoneIndex, nodeId, false, entry.isLost)
+                : entry);
+  }
+
+  /**
+   * Sets {@link Entry#isLost} for the entries in {@code lostMask}, and clears it for all others.
+   */
+  CommitSet withLostEntries(long lostMask) {
+    List<Entry> lostEntries = listEntries(lostMask);
+    return replaceEntries(
+        entry ->
+            new Entry(
+                entry.zoneIndex, entry.nodeId, entry.isContinuous, lostEntries.contains(entry)));
+  }
+
+  private CommitSet replaceEntries(UnaryOperator<Entry> change) {
+    return new CommitSet(entries.stream().map(change).toList(), installedMask, pendingMasks);
   }
 
   /** See {@link Membership#equals}. */
@@ -208,7 +230,8 @@ public record CommitSet(List<Entry> entries, long installedMask, List<Long> pend
       Entry entry = entries.get(index);
       Entry otherEntry = set.entries.get(index);
       if (!entry.nodeId.equals(otherEntry.nodeId)
-          || entry.isContinuous != otherEntry.isContinuous) {
+          || entry.isContinuous != otherEntry.isContinuous
+          || entry.isLost != otherEntry.isLost) {
         return false;
       }
     }
@@ -226,6 +249,7 @@ public record CommitSet(List<Entry> entries, long installedMask, List<Long> pend
       hash =
           Membership.mixHash(
               hash, (long) entry.nodeId.hashCode() << 1 | (entry.isContinuous ? 1 : 0));
+      hash = entry.isLost ? Membership.mixHash(hash, 1) : hash;
     }
     return Membership.mixHash(hash, pendingMasks.hashCode());
   }

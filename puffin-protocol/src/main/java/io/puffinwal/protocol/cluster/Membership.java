@@ -216,8 +216,8 @@ public record Membership(
 
   /**
    * R20: returns true if the zone's substitute may join only with a target set that omits the
-   * zone's lost member. Only the {@link Member} records the loss, and the join replaces it. Until a
-   * quorum votes, later joins would then wait for that node.
+   * zone's lost member. Below feature level 6, only the {@link Member} records the loss, and the
+   * join replaces it. Until a quorum votes, later joins would then wait for that node.
    */
   public boolean mustExcludeLostMember(int zoneIndex) {
     Member member = members.get(zoneIndex);
@@ -300,7 +300,7 @@ public record Membership(
       result = isLost ? markLost(zoneIndex) : markRestarted(zoneIndex);
     }
     return commitSet.containsNode(nodeId)
-        ? createSuccessor(result.members, commitSet.withContinuity(nodeId, false))
+        ? createSuccessor(result.members, commitSet.endContinuity(nodeId))
         : result;
   }
 
@@ -309,9 +309,12 @@ public record Membership(
     return includeNodes(createCommitSet(members, -1));
   }
 
-  /** Adds the nodes of {@code other} to the commit set, as nodes that may have voted. */
+  /**
+   * Adds the nodes of {@code other} to the commit set, as nodes that may have voted. A node that is
+   * lost in one history may have rejoined in another, so no entry stays lost.
+   */
   public Membership includeNodes(CommitSet other) {
-    return createSuccessor(members, commitSet.addEntries(other.entries()));
+    return createSuccessor(members, commitSet.addEntries(other.entries())).clearLostEntries();
   }
 
   /**
@@ -355,8 +358,23 @@ public record Membership(
         new ArrayList<>(isInitialized() ? commitSet.listTargetEntries() : commitSet.entries());
     entries.removeIf(entry -> entry.nodeId().equals(nodeId));
     entries.add(new CommitSet.Entry(zoneIndex, nodeId, true));
-    return createSuccessor(newMembers, CommitSet.createInstalled(entries))
+    CommitSet installed = CommitSet.createInstalled(entries);
+    long lostMask =
+        installed.selectEntries(
+            entry -> entry.isLost() || (entry.zoneIndex() == zoneIndex && hasLostState(entry)));
+    return createSuccessor(newMembers, installed.withLostEntries(lostMask))
         .withFormerNodeIds(List.copyOf(formerIds));
+  }
+
+  /** Clears {@link CommitSet.Entry#isLost}, so that joins wait for those nodes. */
+  public Membership clearLostEntries() {
+    return new Membership(
+        generation,
+        members,
+        formerNodeIds,
+        commitSet.withLostEntries(0),
+        barrierZoneMask,
+        hasConflict);
   }
 
   public Membership removeFormerNode(String nodeId) {
@@ -426,16 +444,21 @@ public record Membership(
    * zones is faulty, so one node of a quorum is current.
    */
   private long findUncoveredEntries(Predicate<String> hasAnswered, boolean needsWitnesses) {
-    long answeredMask = commitSet.selectEntries(entry -> hasAnswered.test(entry.nodeId()));
+    // A replaced node answers with no replica, and a lost one could do that from an empty disk.
+    long answeredMask =
+        commitSet.selectEntries(entry -> entry.isLost() || hasAnswered.test(entry.nodeId()));
     if (Long.bitCount(answeredMask & commitSet.selectEntries(this::isVoter)) >= getQuorumSize()) {
       return 0;
     }
-    long lostMask =
-        commitSet.selectEntries(entry -> !entry.isContinuous() && isLostMember(entry.nodeId()));
+    long lostMask = commitSet.selectEntries(this::hasLostState);
     return commitSet.findUncoveredEntries(answeredMask, lostMask, getQuorumSize())
         | (needsWitnesses
             ? commitSet.findUnwitnessedEntries(answeredMask | lostMask, getQuorumSize())
             : 0);
+  }
+
+  private boolean hasLostState(CommitSet.Entry entry) {
+    return !entry.isContinuous() && isLostMember(entry.nodeId());
   }
 
   private boolean isMemberOrTarget(String nodeId) {
@@ -469,7 +492,7 @@ public record Membership(
     return replaceMember(
         zoneIndex,
         new Member(member.nodeId(), member.memberId(), state, member.targetNodeId()),
-        commitSet.withContinuity(member.nodeId(), false));
+        commitSet.endContinuity(member.nodeId()));
   }
 
   private Membership replaceMember(int zoneIndex, Member member, CommitSet newCommitSet) {

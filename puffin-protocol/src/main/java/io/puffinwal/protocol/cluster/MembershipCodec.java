@@ -16,18 +16,22 @@ import java.util.Objects;
  * <pre>
  * membership = generation  member*  formerNodes  commitZones:u8  [commitSet]  barrierZones:u8
  * member     = node+(has another target)  (memberId xor generation)  state  [targetNode]
- * commitSet  = list of node+(is continuous)  installedMask  list of pendingMask
+ * commitSet  = list of node+(is continuous)  installedMask  list of pendingMask  [lostMask]
  * </pre>
  *
  * <p>The high bit of {@code commitZones} announces a {@code commitSet}, which is omitted if it is
- * the last voters of those zones. The high bit of {@code barrierZones} marks a conflict. Formats 1
- * and 2 have no flags or {@code commitSet}, a plain member id and always a target node.
+ * the last voters of those zones. With it, the low bit announces {@code lostMask}. The high bit of
+ * {@code barrierZones} marks a conflict. Formats 1 and 2 have no flags or {@code commitSet}, a
+ * plain member id and always a target node.
  */
 final class MembershipCodec {
   private static final Member.State[] MEMBER_STATES = Member.State.values();
 
   /** Shares a byte with a mask of at most seven zones. */
   private static final int HIGH_BIT = 0x80;
+
+  /** The {@code commitZones} of a commit set with lost entries, from feature level 6 on. */
+  private static final int HAS_LOST_MASK = HIGH_BIT | 1;
 
   private MembershipCodec() {}
 
@@ -65,7 +69,8 @@ final class MembershipCodec {
         out.writeByte(zoneMask);
         return;
       }
-      out.writeByte(HIGH_BIT);
+      long lostMask = commitSet.selectEntries(CommitSet.Entry::isLost);
+      out.writeByte(lostMask == 0 ? HIGH_BIT : HAS_LOST_MASK);
       Wire.writeList(
           out,
           commitSet.entries(),
@@ -73,6 +78,9 @@ final class MembershipCodec {
       Wire.writeVarLong(out, commitSet.installedMask());
       Wire.writeList(
           out, commitSet.pendingMasks(), (mask, buffer) -> Wire.writeVarLong(buffer, mask));
+      if (lostMask != 0) {
+        Wire.writeVarLong(out, lostMask);
+      }
     }
 
     private void encodeNode(String nodeId, ByteBuf out) {
@@ -101,12 +109,10 @@ final class MembershipCodec {
         return new Membership(generation, members, formerNodeIds);
       }
       int commitByte = in.readUnsignedByte();
+      boolean hasCommitSet = commitByte == HIGH_BIT || commitByte == HAS_LOST_MASK;
       CommitSet commitSet =
-          commitByte == HIGH_BIT
-              ? new CommitSet(
-                  Wire.readList(in, this::decodeEntry),
-                  Wire.readVarLong(in),
-                  Wire.readList(in, Wire::readVarLong))
+          hasCommitSet
+              ? decodeCommitSet(in, commitByte == HAS_LOST_MASK)
               : Membership.createCommitSet(members, commitByte);
       int barrierByte = in.readUnsignedByte();
       // A barrier of format 2 has no pending set, so it starts again.
@@ -119,8 +125,9 @@ final class MembershipCodec {
               commitSet,
               barrierZoneMask,
               (barrierByte & HIGH_BIT) != 0);
-      if ((commitByte != HIGH_BIT && commitByte >> zones.size() != 0)
+      if ((!hasCommitSet && commitByte >> zones.size() != 0)
           || commitSet.entries().size() >= Long.SIZE
+          || commitSet.selectEntries(entry -> entry.isLost() && entry.isContinuous()) != 0
           || (barrierZoneMask & ~membership.selectZones(Member::isVoter)) != 0
           || membership.selectZones(
                   member -> member.isVoter() && !commitSet.containsNode(member.nodeId()))
@@ -128,6 +135,15 @@ final class MembershipCodec {
         throw new MalformedDataException("Commit set does not match the members: " + membership);
       }
       return membership;
+    }
+
+    private CommitSet decodeCommitSet(ByteBuf in, boolean hasLostMask) {
+      var commitSet =
+          new CommitSet(
+              Wire.readList(in, this::decodeEntry),
+              Wire.readVarLong(in),
+              Wire.readList(in, Wire::readVarLong));
+      return hasLostMask ? commitSet.withLostEntries(Wire.readVarLong(in)) : commitSet;
     }
 
     private Member decodeMember(ByteBuf in, long generation) {

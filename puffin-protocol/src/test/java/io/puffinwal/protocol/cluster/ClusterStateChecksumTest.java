@@ -39,7 +39,8 @@ class ClusterStateChecksumTest {
         .hasSize(
             Membership.class.getRecordComponents().length
                 + Member.class.getRecordComponents().length
-                + CommitSet.class.getRecordComponents().length)
+                + CommitSet.class.getRecordComponents().length
+                + 1 /* CommitSet.Entry.isLost */)
         .allSatisfy(variant -> assertThat(createVariants()).filteredOn(variant::equals).hasSize(1));
   }
 
@@ -52,7 +53,9 @@ class ClusterStateChecksumTest {
         new Membership(2, members, List.of()),
         new Membership(1, members, List.of("a2")),
         new Membership(1, members, List.of(), Membership.createCommitSet(members, 0), 0, false),
-        new Membership(1, members, List.of(), commitSet.withContinuity("a1", false), 0, false),
+        new Membership(1, members, List.of(), commitSet.endContinuity("a1"), 0, false),
+        new Membership(
+            1, members, List.of(), commitSet.endContinuity("a1").withLostEntries(1), 0, false),
         new Membership(
             1, members, List.of(), new CommitSet(commitSet.entries(), 0, List.of()), 0, false),
         new Membership(1, members, List.of(), commitSet.addPendingSet(Map.of("a1", 0)), 0, false),

@@ -99,6 +99,7 @@ final class MembershipModel {
   private long committedBits;
   private int operationCount;
   private int standbyJoinCount;
+  private int lostEntryReadCount;
   private boolean isViolated;
 
   MembershipModel(long seed, int zoneCount, int nodesPerZone) {
@@ -125,6 +126,30 @@ final class MembershipModel {
   /** Returns the joins of a node other than the last voter while only a quorum of zones voted. */
   int getStandbyJoinCount() {
     return standbyJoinCount;
+  }
+
+  /** Returns the reads whose answers were sufficient only because of a lost entry. */
+  int getLostEntryReadCount() {
+    return lostEntryReadCount;
+  }
+
+  /**
+   * Starts the join of a substitute that retains a lost member, and then stops most nodes. Random
+   * phases alone hardly ever do that.
+   */
+  MembershipModel replaceLostMember() {
+    startOperation();
+    Node lost = nodes.get(0);
+    lost.disk = lost.snapshots.get(0);
+    lost.isDiskEmpty = true;
+    startNode(lost);
+    Node substitute = nodes.get(zoneCount);
+    Map<String, Integer> target = new TreeMap<>();
+    nodes.subList(0, zoneCount + 1).forEach(node -> target.put(node.id, node.zoneIndex));
+    writeState(latest, latest.membership.removeVoter(0, substitute.id).proposeSet(target));
+    startRead(substitute);
+    nodes.forEach(node -> node.isRunning &= drawPercent(30));
+    return this;
   }
 
   /** Each phase has its own reachable nodes and may start with a fault. */
@@ -285,6 +310,13 @@ final class MembershipModel {
                 answeredIds.add(source.id);
                 mergedBits[0] |= source.getSourceBits();
                 if (state.membership.hasSufficientSources(answeredIds::contains)) {
+                  lostEntryReadCount +=
+                      state
+                              .membership
+                              .clearLostEntries()
+                              .hasSufficientSources(answeredIds::contains)
+                          ? 0
+                          : 1;
                   scheduleEvent(() -> completeChange(reader, incarnation, state, mergedBits[0]));
                 }
               }

@@ -21,4 +21,17 @@ class MembershipModelTest {
     }
     assertThat(standbyJoinCount > 0).isEqualTo(nodesPerZone > 1);
   }
+
+  @ParameterizedTest
+  @CsvSource({"3,2", "3,3", "5,2"})
+  void anyTwoQuorumsIntersectAfterTheReplacementOfALostMember(int zoneCount, int nodesPerZone) {
+    long lostEntryReadCount = 0;
+    for (long seed = 0; seed < SEED_COUNT / 5; seed++) {
+      MembershipModel model =
+          new MembershipModel(seed, zoneCount, nodesPerZone).replaceLostMember().runPhases();
+      assertThat(model.isViolated()).as("seed=%d", seed).isFalse();
+      lostEntryReadCount += model.getLostEntryReadCount();
+    }
+    assertThat(lostEntryReadCount).isPositive();
+  }
 }

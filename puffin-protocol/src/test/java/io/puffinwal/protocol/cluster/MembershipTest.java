@@ -122,6 +122,34 @@ class MembershipTest {
   }
 
   @Test
+  void waitsForNoReplacedLostMemberUntilItJoinsOrPassesABarrier() {
+    Membership joined =
+        FULL.markLost(0)
+            .removeVoter(0, "a2")
+            .markRestarted(2)
+            .proposeSet(createSet("a1", "a2", "b1", "c1"))
+            .completeJoin(0);
+    Membership restarted = joined.markRestarted(0).markRestarted(1).restartNode(0, "a1", false);
+
+    assertThat(restarted.hasSufficientSources(matchNodes("a2", "b1", "c1"))).isTrue();
+    assertThat(restarted.hasSufficientSources(matchNodes("b1", "c1"))).isFalse();
+    assertThat(restarted.hasSufficientSources(matchNodes("a2", "b1"))).isFalse();
+    assertThat(restarted.includeLastVoters().hasSufficientSources(matchNodes("a2", "b1", "c1")))
+        .isFalse();
+    assertThat(
+            joined
+                .proposeSet(createSet("a1", "a2", "b1"))
+                .completeBarrier(0)
+                .completeBarrier(1)
+                .commitSet()
+                .entries())
+        .hasSize(3)
+        .noneMatch(CommitSet.Entry::isLost);
+    assertThat(joined.removeVoter(0, "a1").completeJoin(0).commitSet().entries())
+        .noneMatch(CommitSet.Entry::isLost);
+  }
+
+  @Test
   void mergesPendingSetsBeyondTheLimitIntoAStricterOne() {
     Membership membership = FULL.removeVoter(0, "a2").removeVoter(1, "b2");
     for (String nodeIds : List.of("a1 b2", "a2 b1", "a2 b2", "a3 b1", "a3 b2")) {

@@ -2,6 +2,7 @@ package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.RecordJoins;
 import io.puffinwal.protocol.message.RecordStart;
 import java.util.ArrayList;
@@ -38,11 +39,15 @@ public final class NodeTransitions {
       Membership membership = partitions.get(join.partition());
       if (membership.generation() == join.generation()
           && membership.members().get(zoneIndex).targetNodeId().equals(nodeId)) {
-        partitions.set(
-            join.partition(),
+        Membership result =
             membership.canJoin(zoneIndex)
                 ? membership.completeJoin(zoneIndex)
-                : membership.completeBarrier(zoneIndex));
+                : membership.completeBarrier(zoneIndex);
+        partitions.set(
+            join.partition(),
+            state.featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL
+                ? result
+                : result.clearLostEntries());
       }
     }
     return state.withPartitions(partitions);

@@ -2,6 +2,8 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.protocol.cluster.CommitSet;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.simulation.cluster.SimulatedNode;
@@ -10,9 +12,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R20: the joins after {@code trust-disks} has marked the missing voter of zone A as lost. */
 @Tag("slow")
@@ -62,11 +61,7 @@ class LostMemberScenarioTest extends Scenario {
     assertThat(getMember(ZONE_A).isVoter()).isFalse();
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R20: the substitute's join erases the loss of a node that stays in the commit set",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(SEED_COUNT)
   void partitionResumesAfterARestartBetweenTheSecondAndThirdJoin() {
     SimulatedNode missing = restartClusterWithoutVoterOfZoneA();
     Runnable resumeJoins = suspendJoins(ZONE_C);
@@ -81,6 +76,20 @@ class LostMemberScenarioTest extends Scenario {
     assertThat(String.valueOf(cluster.getOperator().findHealthProblem()))
         .doesNotContain("SOURCE_MISSING");
     commitRecords(writer, RECORD_COUNT);
+  }
+
+  @RepeatedTest(1)
+  void stateOfFeatureLevel5HasNoLostEntry() {
+    SimulatedNode missing = restartClusterWithoutVoterOfZoneA();
+    cluster.changeState(state -> state.withFeatureLevel(Release.MIN_FEATURE_LEVEL));
+    suspendJoins(ZONE_C);
+
+    trustRunningNodes(missing);
+    waitUntil(() -> getMember(ZONE_A).isVoter());
+
+    assertThat(cluster.getState().getMembership(0).commitSet().entries())
+        .anyMatch(entry -> entry.nodeId().equals(missing.getId()))
+        .noneMatch(CommitSet.Entry::isLost);
   }
 
   /** Returns the node that stays down. */
