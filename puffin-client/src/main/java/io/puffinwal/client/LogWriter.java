@@ -278,6 +278,10 @@ public interface LogWriter extends AutoCloseable {
    * Stops accepting appends, waits for the accepted ones, deletes the log with all its records and
    * closes this writer. Fails like {@link #truncateLog}.
    *
+   * <p>If the nodes still refuse accepted appends for lack of space or for a quota after half of
+   * the operation timeout, the log is deleted without them, and they fail with {@link
+   * AppendRejectedException}.
+   *
    * <p>It first waits until every {@link LogConsumer} of the log has committed all records. If one
    * has not within the operation timeout, the {@link UnavailableException} names it and the log
    * remains.

@@ -7,10 +7,12 @@ import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class LogHistory {
   private long provenStart;
   private long requestedStart;
   private long deletedEpoch;
+  private final Set<Long> refusedEpochs = new HashSet<>();
   private long deleteRequestEpoch;
   private long maxSealEpoch;
 
@@ -392,12 +395,21 @@ public final class LogHistory {
     addTruncationRequest(epoch, getNextSequence(epoch));
   }
 
-  /** Records that the writer at {@code epoch} has deleted the log. */
-  public void proveDeletion(long epoch) {
+  /**
+   * Records that the writer at {@code epoch} has deleted the log. That commits all its appends,
+   * unless a node has refused one as full. It then commits those below {@code committedEnd}.
+   */
+  public void proveDeletion(long epoch, long committedEnd) {
+    long endSequence = refusedEpochs.contains(epoch) ? committedEnd : getNextSequence(epoch);
     oracle.countPath(RarePath.LOG_DELETED);
     deletedEpoch = Math.max(deletedEpoch, epoch);
-    proveEnd(getNextSequence(epoch));
-    proveStart(getNextSequence(epoch));
+    proveEnd(endSequence);
+    proveStart(endSequence);
+  }
+
+  /** Records that a node has refused a record of {@code epoch} as full. */
+  void recordFullRefusal(long epoch) {
+    refusedEpochs.add(epoch);
   }
 
   /** P1 and P5: a committed record that may not be discarded is on disk in a majority of zones. */

@@ -280,6 +280,10 @@ final class MessageChecker implements SimulatedNetwork.Observer {
 
   void checkAppendResponse(Host host, QuorumLogId id, long epoch, AppendResponse response) {
     countResult(response.result());
+    LogHistory log = response.result() == Result.FULL ? oracle.findLog(id.name().toString()) : null;
+    if (log != null) {
+      log.recordFullRefusal(id.epoch());
+    }
     checkDurable(host, id, response.promisedEpoch(), response.acknowledged(), response);
     oracle.require(
         response.result() != Result.OK || epoch >= response.promisedEpoch(),

@@ -71,6 +71,10 @@ public final class Oracle {
     return logByName.computeIfAbsent(name, key -> new LogHistory(this, name));
   }
 
+  @Nullable LogHistory findLog(String name) {
+    return logByName.get(name);
+  }
+
   public Collection<LogHistory> listLogs() {
     return logByName.values();
   }

@@ -239,7 +239,7 @@ public final class SimulatedWriter {
         "delete " + this,
         writer.deleteLog(),
         result -> {
-          log.proveDeletion(getEpoch());
+          log.proveDeletion(getEpoch(), getCommittedEndSequence());
           return getEpoch();
         },
         this::isStopCause);

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operations that must make progress while a quota or full disks refuse appends. */
 @Tag("slow")
@@ -45,9 +44,6 @@ class FullStorageLivenessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A deletion waits for the pending appends, which the quota refuses",
-      withExceptions = AssertionError.class)
   void writerDeletesTheLogThatHasReachedItsQuota() {
     var simulation = new GroupSimulation(1, 1, 4);
     setQuotas(simulation, new Quota("team/", 1, 0, 0));

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.RecordStream;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
@@ -72,6 +73,35 @@ class FullMajorityScenarioTest extends Scenario {
     waitUntil(() -> tail.getNextSequence() == 4);
     waitUntil(() -> writer.getCommittedEndSequence() == 4);
     waitForValue(writer.truncateLog(4));
+  }
+
+  /** Zone A stores the first records, so the deletion must either include them or discard them. */
+  @RepeatedTest(SEED_COUNT)
+  void deletionSettlesTheRecordsThatAQuorumRefuses() {
+    SimulatedWriter writer = fillZonesBAndC();
+    List<AppendHistory> appends = sendRecords(writer, 3);
+    runMillis(100);
+
+    waitForValue(writer.deleteLog());
+
+    long acknowledgedCount = appends.stream().filter(AppendHistory::isAcknowledged).count();
+    assertThat(writer.getPendingCount()).isZero();
+    addSpace();
+    assertThat(openWriter().getSettledEndSequence()).isEqualTo(1 + acknowledgedCount);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void deletionWaitsForRecordsThatAreRefusedOnlyBriefly() {
+    SimulatedWriter writer = fillZonesBAndC();
+    List<AppendHistory> appends = sendRecords(writer, 3);
+    runMillis(100);
+    Operation<Long> deletion = writer.deleteLog();
+    runMillis(500);
+
+    addSpace();
+
+    waitForValue(deletion);
+    assertThat(appends).allMatch(AppendHistory::isAcknowledged);
   }
 
   @RepeatedTest(SEED_COUNT)

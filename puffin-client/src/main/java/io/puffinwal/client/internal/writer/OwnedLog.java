@@ -104,6 +104,9 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
   /** Null while only the open segment has retained records. */
   private @Nullable ReleaseTracker releases;
 
+  /** Null until {@link #deleteLog} is called. */
+  private @Nullable DeletionDrain deletionDrain;
+
   /** The deletion, or the resolution of the pending appends. */
   private @Nullable Scope finalOperation;
 
@@ -431,19 +434,24 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
             });
     finalOperation = operation;
     queue.notifyCapacityWaiters();
-    Runnable commit =
-        new DeletionWait(
-                cluster,
-                context.reads(),
-                operation,
-                name,
-                endSequence,
-                () -> commitDeletion(endSequence, cause, operation, future))
-            ::start;
-    queue.waitForCommit(
-        endSequence,
-        failure ->
-            cluster.getLoop().execute(() -> truncations.waitForTruncations(operation, commit)));
+    deletionDrain =
+        new DeletionDrain(
+            cluster,
+            queue,
+            operation,
+            this::suspend,
+            settledEnd -> {
+              var wait =
+                  new DeletionWait(
+                      cluster,
+                      context.reads(),
+                      operation,
+                      name,
+                      settledEnd,
+                      () -> commitDeletion(settledEnd, cause, operation, future));
+              truncations.waitForTruncations(operation, wait::start);
+            });
+    deletionDrain.start(endSequence);
   }
 
   void verifyOwnership(CompletableFuture<Void> future) {
@@ -490,7 +498,9 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
         () -> {
           operation.end();
           truncations.confirmTruncation(endSequence);
-          terminate(cause);
+          // R29: any remaining append was refused, and is not in the recovered segment.
+          stopSending(cause);
+          finishTermination(/* areAbsent= */ true);
           future.complete(null);
         });
     recoverIfNeeded();
@@ -546,6 +556,9 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     if (!isDeleting && !scope.isEnded()) {
       cluster.getCounters().add(Counters.Name.ROLLS, 1);
       appender = startAppender();
+      if (deletionDrain != null) {
+        deletionDrain.handleNewSegment(appender);
+      }
     }
   }
 
