@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.DeclareLoad;
 import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.simulation.cluster.SimulatedNode;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.Tag;
 class SecondLossScenarioTest extends DirectClientScenario {
   private static final int PARTITION_COUNT = 1024;
 
+  private List<LogWriter> writers;
   private int declaredPartition;
   private SimulatedNode voter;
 
@@ -57,11 +60,52 @@ class SecondLossScenarioTest extends DirectClientScenario {
         .isLessThan(vacatedPartitions.size() / 16);
   }
 
+  @RepeatedTest(2)
+  void writerAddsNothingToTheTailsThatTheSubstituteCopies() {
+    startWriterAndPauseZone();
+    int stalledPartition = declaredPartition;
+    voter.getProcess().pause();
+    runMillis(200);
+    HeldMessages frames =
+        recordMessages(
+            delivery ->
+                delivery.message() instanceof AppendFrame frame
+                    && frame.getHeader().partition() == stalledPartition
+                    && frame.getEntryCount() > 0);
+
+    runMillis(400);
+
+    assertThat(frames.getCount()).isZero();
+  }
+
+  @RepeatedTest(2)
+  void logsWithRecordsInFlightMoveOnlyAfterTheirBacklog() {
+    startWriterAndPauseZone();
+    voter.getProcess().pause();
+    LogWriter writer = writers.getFirst();
+    var first = writer.appendRecord(new byte[8]);
+    HeldMessages entries =
+        recordMessages(
+            delivery ->
+                delivery.message() instanceof Append append
+                    && append.id().isMetadataLog()
+                    && append.id().name().toString().equals(writer.getName()));
+    runMillis(700);
+    var last = writer.appendRecord(new byte[8]);
+
+    waitForResult(first);
+    waitForResult(last);
+
+    assertThat(entries.getCount()).isZero();
+    runMillis(10_000);
+    assertThat(entries.getCount()).isPositive();
+  }
+
   private void startWriterAndPauseZone() {
     startCluster(createLargeSettings(2).withPartitionCount(PARTITION_COUNT));
     SimulatedProcess process = cluster.startClient(ZONE_C, _ -> {}).getProcess();
     PuffinClient client = connectClient(process);
-    List<LogWriter> writers = appendToLogs(client, 100, 8);
+    writers = appendToLogs(client, 100, 8);
     process.schedulePeriodically(
         Duration.ofMillis(5),
         () ->

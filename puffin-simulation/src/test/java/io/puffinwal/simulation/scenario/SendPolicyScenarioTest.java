@@ -81,9 +81,11 @@ class SendPolicyScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void flushesOncePerTickWhileNoQuorumAnswers() {
+  void flushesOncePerTickWhileNoVoterAnswers() {
     List<SimulatedNode> pausedNodes = List.of(getVoter(ZONE_B), getVoter(ZONE_C));
     pausedNodes.forEach(node -> node.getProcess().pause());
+    HeldMessages acknowledgements =
+        holdMessages(delivery -> delivery.message() instanceof FrameAck);
     sendRecords(writer, 1);
     runMillis(300);
     List<Long> sequences = recordFrames(matchReceiverZones(ZONE_A));
@@ -94,6 +96,7 @@ class SendPolicyScenarioTest extends Scenario {
     // The 50 records span up to three ticks, and a flush of their size has up to two frames.
     assertThat(sequences).hasSizeBetween(2, 7);
     assertThat(appends).allMatch(append -> storesRecord(getVoter(ZONE_A), append));
+    acknowledgements.release();
     pausedNodes.forEach(node -> node.getProcess().resume());
     commitRecords(writer, 1);
   }

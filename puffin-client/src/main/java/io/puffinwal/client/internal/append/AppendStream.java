@@ -29,6 +29,9 @@ final class AppendStream {
   /** A stream has stalled when the same frame has been the oldest for this many ticks. */
   private static final int STALL_TICKS = 3;
 
+  /** The time in which a substitute stores the backlog of a stall. */
+  private static final int BACKLOG_TICKS = 20;
+
   private final AppendContext context;
   private final ClusterView cluster;
   private final Route route;
@@ -51,6 +54,7 @@ final class AppendStream {
   private long stalledSequence = -1;
   private int stalledTicks;
   private long endSequenceAtTick;
+  private long moveStartTick;
 
   AppendStream(AppendContext context, Route route, long streamId) {
     this.context = context;
@@ -84,17 +88,33 @@ final class AppendStream {
   /**
    * Returns true if further records must wait in their logs until an acknowledgement or a tick.
    * While a stream is stalled, each flush would add a small frame that cannot commit yet and that
-   * every reconnect sends again, so it flushes once per tick (journal/overload-recovery.md).
+   * every reconnect sends again, so it flushes once per tick (journal/overload-recovery.md). If a
+   * minority acknowledges, it does not flush at all, because a substitute would have to copy those
+   * records before it votes, and then compare their duplicates (journal/second-loss.md).
    */
   boolean isCongested() {
+    Frame stalledFrame = findStalledFrame();
     return route.isCongested()
         || window.isMemoryExhausted()
-        || (isStalledWithoutQuorum() && window.getEndSequence() > endSequenceAtTick);
+        || (stalledFrame != null
+            && (stalledFrame.acknowledgedZones != 0
+                || window.getEndSequence() > endSequenceAtTick));
   }
 
-  private boolean isStalledWithoutQuorum() {
+  /**
+   * Returns true if a roll would delay the log's records. Its drain needs a quorum, and its entry
+   * would queue behind the backlog that follows a substitute's join.
+   */
+  boolean defersMove(boolean hasRecordsInFlight) {
+    return (hasRecordsInFlight && findStalledFrame() != null) || cluster.getTick() < moveStartTick;
+  }
+
+  /** Returns the oldest frame if the stream has stalled because no quorum has answered that. */
+  private @Nullable Frame findStalledFrame() {
     Frame frame = stalledTicks < STALL_TICKS ? null : window.findFrame(stalledSequence);
-    return frame != null && !isQuorumOfVotes(frame.acknowledgedZones | frame.refusingZones);
+    return frame == null || isQuorumOfVotes(frame.acknowledgedZones | frame.refusingZones)
+        ? null
+        : frame;
   }
 
   /** R17: returns true if answers from {@code zones} form a quorum. */
@@ -217,6 +237,9 @@ final class AppendStream {
   void handleStateChange() {
     Membership previous = membership;
     membership = route.getMembership();
+    if (membership.countVoters() > previous.countVoters() && findStalledFrame() != null) {
+      moveStartTick = cluster.getTick() + BACKLOG_TICKS;
+    }
     for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
       Member member = membership.members().get(zoneIndex);
       Voter voter = voters.get(zoneIndex);

@@ -177,7 +177,10 @@ public final class SegmentAppender
 
   @Override
   public void requestMove() {
-    if (onDrained == null && !isClosed && queue.getSentEnd() > segment.startSequence()) {
+    if (onDrained == null
+        && !isClosed
+        && queue.getSentEnd() > segment.startSequence()
+        && !stream.defersMove(queue.hasRecordsInFlight())) {
       cluster.getLoop().execute(segment.onMisplaced());
     }
   }
