@@ -16,3 +16,9 @@ A consumer does not, because it holds truncated records.
 | Fail the instance | Not built. One log would stop all others, at every restart |
 
 The wrong guess was that a loss of records also loses their position. A fix needs the operator's statement to name the lost ranges, or a command that moves one cursor.
+
+## The command
+
+`consumer skip NAME LOG` is that command. It takes no sequence: it moves the cursor to the end of its closed segment, which is never inside a batch, and only if every zone's voter answers and lacks records of that segment.
+The operator decides that no disk will return, which the cluster cannot know. So the wait itself remains, without an error in the consumer.
+It can also skip surviving records of that segment, which the preview includes. Its success has been tested only in parts: the choice of the segment in a unit test, and the description and the commit after a simulated loss.

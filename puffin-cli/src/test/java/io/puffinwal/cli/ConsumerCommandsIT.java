@@ -38,6 +38,14 @@ class ConsumerCommandsIT extends CommandClusterFixture {
       client.dropConsumer("mirror").join();
       assertThat(readRows("consumer describe warehouse"))
           .containsExactly("LOG CURSOR END LAG HELD", "ledger/1 1 5 4 2", "ledger/0 0 1 1 0");
+      assertThat(
+              runner
+                  .runCommand("consumer skip warehouse ledger/1 --yes")
+                  .assertExitCode(1)
+                  .stderr())
+          .contains("nothing was skipped", "cursor=1");
+      assertThat(runner.runCommand("consumer skip audit ledger/1 --yes").assertExitCode(1).stderr())
+          .contains("does not follow the log");
       assertThat(runner.runCommand("consumer drop warehouse").assertExitCode(2).stderr())
           .contains("releases 2 truncated records", "--yes");
 

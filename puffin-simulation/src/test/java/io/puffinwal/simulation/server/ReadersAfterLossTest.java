@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogConsumer;
+import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogStandby;
@@ -188,6 +191,32 @@ class ReadersAfterLossTest extends LossFixture {
     var page = new LogPage(name, List.of(new LogRecord(1, 0, new byte[0])));
 
     waitForResult(openConsumer(name).commitPages(List.of(page)));
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("second");
+  }
+
+  /** The steps of {@code consumer skip}, after the owner has truncated the lost record. */
+  @Test
+  void descriptionShowsTheLossAndAnInstanceWithoutSlotsCommitsPastIt() {
+    String name = loseRecordOfClosedSegment();
+    PuffinClient client = createClient();
+    waitForResult(waitForResult(client.openWriter(name)).truncateLog(2));
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(waitForResult(client.describeLog(name)).segments())
+        .filteredOn(segment -> segment.partition() == 1 && segment.endSequenceExclusive() == 2)
+        .singleElement()
+        .satisfies(
+            segment ->
+                assertThat(segment.replicas())
+                    .allMatch(replica -> replica.status() == LogDescription.ReplicaStatus.VOTER)
+                    .allMatch(replica -> replica.missingRecordCount() > 0 || replica.end() < 2));
+    ConsumerInfo info = waitForResult(client.listConsumers()).getFirst();
+    var page = new LogPage(name, List.of(new LogRecord(1, 0, new byte[0])));
+    waitForResult(
+        waitForResult(
+                client.openEventConsumer(info.name(), info.logPrefix(), ConsumerOptions.DEFAULT))
+            .commitEvents(List.of(page)));
 
     assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("second");
   }
