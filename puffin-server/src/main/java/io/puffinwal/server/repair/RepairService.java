@@ -108,6 +108,11 @@ public final class RepairService {
         context.table().getLimit().hasBlockingTombstones());
   }
 
+  /** Returns true if {@link RepairStatus#joiningCount} is positive. It has no side effect. */
+  public boolean isJoining() {
+    return !joiningPartitions.isEmpty();
+  }
+
   private void updatePartition(int index) {
     Partition partition = context.table().getPartition(index);
     Membership membership = partition.getMembership();
