@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A {@link LedgerMain} or another program in its own JVM, which can be started again. */
 final class LedgerProcess implements AutoCloseable {
@@ -35,6 +36,15 @@ final class LedgerProcess implements AutoCloseable {
     process = builder.start();
   }
 
+  void writeLine(String line) throws IOException {
+    process.outputWriter().append(line).append('\n').flush();
+  }
+
+  /** Returns the standard output, until the process has exited. */
+  Stream<String> readLines() {
+    return process.inputReader().lines();
+  }
+
   void sendSignal(String signalName) throws IOException, InterruptedException {
     String command = "kill -" + signalName + " " + process.pid();
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
@@ -52,6 +62,7 @@ final class LedgerProcess implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly();
+    // Process.destroyForcibly would also discard the unread output.
+    process.toHandle().destroyForcibly();
   }
 }

@@ -3,8 +3,10 @@ package io.puffinwal.examples.ledger;
 import static io.puffinwal.examples.ledger.ShardState.OPENING_BALANCE_CENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.examples.ledger.ShardState.Outcome;
@@ -13,8 +15,10 @@ import io.puffinwal.ownership.OwnerGroup;
 import io.puffinwal.ownership.OwnerGroupBuilder;
 import io.puffinwal.testkit.TestCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,12 +81,48 @@ class ShardStateTest {
   @EnumSource
   void appliesPaymentOnceAfterUnknownOutcome(AppendOutcome outcome) throws InterruptedException {
     cluster.forceUnknownOutcome(SHARD, outcome);
-    assertThatThrownBy(submitPayment(PAYMENT)::join)
-        .hasCauseInstanceOf(OutcomeUnknownException.class);
+    Throwable failure = catchThrowable(submitPayment(PAYMENT)::join).getCause();
     waitForTakeover(2);
 
+    assertThat(resolveUnknownOutcome(failure)).isEqualTo(outcome);
+    assertThat(readPayeeBalance().join())
+        .isEqualTo(OPENING_BALANCE_CENTS + (outcome == AppendOutcome.COMMITTED ? 500 : 0));
     assertThat(submitPayment(PAYMENT).join()).isEqualTo(Outcome.APPLIED);
     assertThat(readPayeeBalance().join()).isEqualTo(OPENING_BALANCE_CENTS + 500);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void paymentsThatArePipelinedBehindAnUnknownOutcomeAreAbsent(AppendOutcome outcome)
+      throws InterruptedException {
+    List<Payment> payments =
+        IntStream.range(0, 400).mapToObj(index -> new Payment(10 + index, 0, 2, 1)).toList();
+    cluster.forceUnknownOutcome(SHARD, outcome);
+    List<CompletableFuture<Outcome>> answers = new ArrayList<>();
+    // One handler appends all payments before the first can fail.
+    catchThrowable(
+        group.submitRequest(
+                SHARD,
+                (shard, log) -> {
+                  payments.forEach(payment -> answers.add(shard.submitPayment(payment, log)));
+                  return answers.getLast();
+                })
+            ::join);
+    waitForTakeover(2);
+
+    List<Throwable> failures =
+        answers.stream().map(answer -> catchThrowable(answer::join).getCause()).toList();
+    assertThat(resolveUnknownOutcome(failures.getFirst())).isEqualTo(outcome);
+    assertThat(failures.subList(1, payments.size()))
+        .filteredOn(failure -> !(failure instanceof AppendRejectedException))
+        .map(this::resolveUnknownOutcome)
+        .isSubsetOf(AppendOutcome.ABSENT);
+    assertThat(readPayeeBalance().join())
+        .isEqualTo(OPENING_BALANCE_CENTS + (outcome == AppendOutcome.COMMITTED ? 1 : 0));
+    assertThat(payments.stream().map(this::submitPayment).toList())
+        .map(CompletableFuture::join)
+        .containsOnly(Outcome.APPLIED);
+    assertThat(readPayeeBalance().join()).isEqualTo(OPENING_BALANCE_CENTS + payments.size());
   }
 
   @Test
@@ -117,6 +157,12 @@ class ShardStateTest {
 
   private CompletableFuture<Long> readPayeeBalance() {
     return group.readState(SHARD, shard -> shard.getBalanceCents(PAYMENT.payee()));
+  }
+
+  private AppendOutcome resolveUnknownOutcome(Throwable failure) {
+    assertThat(failure).isInstanceOf(OutcomeUnknownException.class);
+    var unknown = (OutcomeUnknownException) failure;
+    return client.resolveAppend(SHARD, unknown.getEpoch(), unknown.getSequence()).join();
   }
 
   private void waitForTakeover(int takeoverCount) throws InterruptedException {
