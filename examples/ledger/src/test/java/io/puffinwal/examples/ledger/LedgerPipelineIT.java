@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.cli.local.LocalCluster;
 import io.puffinwal.cli.local.LocalClusterSpec;
+import io.puffinwal.cli.local.LocalNode;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinClient;
@@ -90,7 +91,13 @@ class LedgerPipelineIT {
     for (int round = 0; round < 3; round++) {
       for (Handover handover : Handover.values()) {
         startServer();
-        submitNewPayments();
+        submitNewPayments(PAYMENTS_PER_OWNER - PAYER_COUNT);
+        // A fast cluster would otherwise commit most of the last payments before the signal.
+        if (round == 1) {
+          waitForLastPayments();
+          signalMajority("STOP");
+        }
+        submitNewPayments(PAYER_COUNT);
         handOverShard(waitForOwner(null), handover);
       }
     }
@@ -128,8 +135,8 @@ class LedgerPipelineIT {
   }
 
   /** Returns while the last payments are in flight. */
-  private void submitNewPayments() throws Exception {
-    for (int count = 0; count < PAYMENTS_PER_OWNER; count++) {
+  private void submitNewPayments(int paymentCount) throws Exception {
+    for (int count = 0; count < paymentCount; count++) {
       int index = payments.size();
       if (index >= PAYER_COUNT) {
         waitForAcknowledgement(payments.get(index - PAYER_COUNT));
@@ -162,14 +169,13 @@ class LedgerPipelineIT {
       case PAUSE -> owner.process.sendSignal("STOP");
       case RELEASE -> owner.process.writeLine("leave");
     }
+    signalMajority("CONT");
     Server successor = waitForOwner(owner);
-    List<TrackedPayment> lastPayments =
-        payments.subList(payments.size() - PAYER_COUNT, payments.size());
     // A payment of its own shows that the successor serves.
     var probe = new TrackedPayment(new Payment(PAYER_COUNT, 0, 0, 1), new ArrayList<>());
     successor.submitPayment(probe);
     waitForAcknowledgement(probe);
-    for (TrackedPayment tracked : lastPayments) {
+    for (TrackedPayment tracked : listLastPayments()) {
       if (!tracked.isAcknowledged()) {
         successor.submitPayment(tracked);
       }
@@ -178,11 +184,25 @@ class LedgerPipelineIT {
       // The old owner resumes with half-sent appends and unread requests, as the successor writes.
       owner.process.sendSignal("CONT");
     }
-    for (TrackedPayment tracked : lastPayments) {
+    waitForLastPayments();
+    owner.kill();
+  }
+
+  private List<TrackedPayment> listLastPayments() {
+    return payments.subList(payments.size() - PAYER_COUNT, payments.size());
+  }
+
+  private void waitForLastPayments() throws Exception {
+    for (TrackedPayment tracked : listLastPayments()) {
       tracked.answers().forEach(CompletableFuture::join);
       waitForAcknowledgement(tracked);
     }
-    owner.kill();
+  }
+
+  private void signalMajority(String signalName) throws Exception {
+    for (LocalNode node : cluster.getNodes().subList(0, 2)) {
+      LedgerProcess.sendSignal(node.process().getPid(), signalName);
+    }
   }
 
   private List<LogRecord> readDebits(LogConsumer consumer) {

@@ -46,7 +46,11 @@ final class LedgerProcess implements AutoCloseable {
   }
 
   void sendSignal(String signalName) throws IOException, InterruptedException {
-    String command = "kill -" + signalName + " " + process.pid();
+    sendSignal(process.pid(), signalName);
+  }
+
+  static void sendSignal(long pid, String signalName) throws IOException, InterruptedException {
+    String command = "kill -" + signalName + " " + pid;
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
   }
 

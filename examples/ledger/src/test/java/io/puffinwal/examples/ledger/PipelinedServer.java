@@ -73,8 +73,8 @@ final class PipelinedServer {
   /** Repeats a resolution until the successor has opened the log. */
   private static CompletableFuture<String> resolveFailure(PuffinClient client, Throwable failure) {
     return switch (failure instanceof CompletionException ? failure.getCause() : failure) {
-      case NotOwnerException _, AppendRejectedException _ ->
-          CompletableFuture.completedFuture(REFUSED);
+      case NotOwnerException _ -> CompletableFuture.completedFuture(REFUSED);
+      case AppendRejectedException _ -> CompletableFuture.completedFuture("ABSENT");
       case OutcomeUnknownException unknown ->
           client
               .resolveAppend(SHARD, unknown.getEpoch(), unknown.getSequence())
