@@ -78,15 +78,18 @@ public final class GroupRouter implements AutoCloseable {
   }
 
   /**
-   * Returns the member to which a log is assigned, from memory. The answer can be outdated, and for
-   * a name that no member lists it is arbitrary. That member then fails the request with {@link
-   * NotOwnerException}, so no response is ever wrong.
+   * Returns the member to which a log is assigned, or its successor once that member has been told
+   * to release it, from memory. The answer can be outdated, and for a name that no member lists it
+   * is arbitrary. That member then fails the request with {@link NotOwnerException}, so no response
+   * is ever wrong.
    */
   public Optional<GroupMember> findOwner(String logName) {
-    return getAssignment(logName).owner();
+    AssignmentTable table = follower.getTable();
+    return GroupMember.findMember(
+        table, table.getItemAssignment(ItemKeys.computeKey(logName)).getRouteId());
   }
 
-  /** Like {@link #findOwner}, with the log's standby and successor. */
+  /** Returns the log's owner, standby and successor, from memory. */
   public LogAssignment getAssignment(String logName) {
     AssignmentTable table = follower.getTable();
     Assignment assignment = table.getItemAssignment(ItemKeys.computeKey(logName));

@@ -125,7 +125,7 @@ public final class OwnerGroup<S extends LogState> implements AutoCloseable {
   public Optional<GroupMember> findOwner(String logName) {
     AssignmentTable table = membership.getTable();
     return GroupMember.findMember(
-        table, table.getItemAssignment(ItemKeys.computeKey(logName)).ownerId());
+        table, table.getItemAssignment(ItemKeys.computeKey(logName)).getRouteId());
   }
 
   /** Returns the sorted names of the logs that this process believes it serves. */

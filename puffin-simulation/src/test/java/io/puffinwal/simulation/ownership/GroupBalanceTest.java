@@ -8,7 +8,9 @@ import io.puffinwal.ownership.GroupDescription;
 import io.puffinwal.ownership.LogAssignment;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Joins, planned handovers, and members with different lists of logs. */
@@ -65,6 +67,41 @@ class GroupBalanceTest extends GroupScenario {
         .hasSizeGreaterThan(200)
         .allMatch(pause -> pause.toMillis() < 50);
     assertThat(simulation.workload.interruptedCount).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void successorServesAReleasedLogWithoutTheCoordinator() {
+    simulation.startGroup(6, LOG_NAMES);
+    SimulatedMember coordinator = simulation.getCoordinator();
+    SimulatedMember owner = getOrdinaryMember();
+    List<String> logNames = owner.listServedLogs();
+
+    owner.leave();
+    Supplier<Optional<String>> findReleasedLog =
+        () ->
+            logNames.stream()
+                .filter(logName -> !simulation.getOwnerName(logName).equals(coordinator.name))
+                .filter(logName -> isRoutedAwayByAll(logName, owner))
+                .findFirst();
+    simulation.waitUntil(() -> findReleasedLog.get().isPresent());
+    coordinator.process.pause();
+
+    String logName = findReleasedLog.get().orElseThrow();
+    SimulatedMember successor = simulation.getMember(simulation.getOwnerName(logName));
+    assertThat(simulation.measureUntil(() -> successor.listServedLogs().contains(logName)))
+        .isLessThan(Duration.ofMillis(50));
+    assertThat(simulation.router.getAssignment(logName).owner().orElseThrow().name())
+        .as("the owner in the coordinator's last table")
+        .isEqualTo(owner.name);
+    coordinator.process.resume();
+  }
+
+  /** Returns true once all members and the router know that {@code owner} releases the log. */
+  private boolean isRoutedAwayByAll(String logName, SimulatedMember owner) {
+    return !simulation.getOwnerName(logName).equals(owner.name)
+        && simulation.listMembers().stream()
+            .map(member -> member.getGroup().findOwner(logName).orElseThrow().name())
+            .noneMatch(owner.name::equals);
   }
 
   @RepeatedTest(SEED_COUNT)

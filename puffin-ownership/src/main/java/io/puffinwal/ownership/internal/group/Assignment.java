@@ -8,6 +8,8 @@ import io.puffinwal.ownership.internal.io.Encoder;
  *
  * <p>A planned move has three steps: the coordinator names a successor, which catches up; it sets
  * {@code isReleasing}, and the owner stops; it makes the successor the owner, with the next token.
+ * The successor uses that token as soon as it reads the owner's report. No other member gets it,
+ * because every other end of a release leaves the unit without an owner first.
  *
  * @param token the fencing token, which increases with every change of the owner
  */
@@ -37,6 +39,11 @@ public record Assignment(
 
   public boolean isMoving() {
     return successorId != NO_MEMBER || isReleasing;
+  }
+
+  /** Returns the member that should receive requests. A releasing owner refuses them. */
+  public int getRouteId() {
+    return isReleasing && successorId != NO_MEMBER ? successorId : ownerId;
   }
 
   /** Ends any move. {@code memberId} may be {@link #NO_MEMBER}. */

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows heartbeat logs. The coordinator has one, and so has the member that would succeed it,
  * which can then evict the members that fail together with the coordinator without a second
- * timeout.
+ * timeout. Each member also has one for the owners whose units are moving to it.
  */
 final class MemberMonitor {
-  /** The coordinator. */
+  /** Receives the content and the silence of the logs. */
   interface Listener {
     Listener NONE = new Listener() {};
 

@@ -29,6 +29,10 @@ public final class Membership implements HeartbeatWriter.Listener {
   private final TableFollower tableFollower;
   private final WorkerSet workers;
   private final Election election;
+
+  /** Follows the members that hand items over to this one, for their reports of a release. */
+  private final MemberMonitor donors;
+
   private final CompletableFuture<Boolean> admission = new CompletableFuture<>();
   private final CompletableFuture<Throwable> termination = new CompletableFuture<>();
   private volatile int memberId = NO_MEMBER;
@@ -60,6 +64,14 @@ public final class Membership implements HeartbeatWriter.Listener {
         new WorkerSet(
             scope, settings.items(), tableFollower.getTable(), factory, heartbeats::sendChanges);
     election = new Election(context, settings.rebalanceDelay(), tableFollower);
+    donors = new MemberMonitor(context);
+    donors.setListener(
+        new MemberMonitor.Listener() {
+          @Override
+          public void handleHeartbeat(Heartbeat heartbeat) {
+            heartbeat.reports().forEach(workers::handleReport);
+          }
+        });
     lastUpdateNanos = loop.getNanoTime();
     heartbeats.start();
   }
@@ -106,6 +118,7 @@ public final class Membership implements HeartbeatWriter.Listener {
       workers.setMemberId(NO_MEMBER);
       scope.close();
       election.close();
+      donors.setMembers(List.of());
       heartbeats.close();
       tableFollower.getFollower().close();
       status = MemberStatus.EMPTY;
@@ -127,6 +140,8 @@ public final class Membership implements HeartbeatWriter.Listener {
   @Override
   public void handleTick(GracePhase gracePhase) {
     election.handleTick(gracePhase);
+    // A donor stays watched until a tick, because its next move usually follows at once.
+    donors.setMembers(workers.listDonors());
     if (memberId == NO_MEMBER && !isJoinRequestBlocked && !election.isCoordinator()) {
       isJoinRequestBlocked = true;
       Runnable unblock =
@@ -152,6 +167,9 @@ public final class Membership implements HeartbeatWriter.Listener {
       updateMemberId(getTable().findMemberId(context.self()));
     }
     changedUnitKeys.forEach(workers::reconcileUnit);
+    workers
+        .listDonors()
+        .forEach(donor -> donors.watchMember(donor.name(), donor.failureTimeoutNanos()));
     if (getTable().getStatus().catalogRequests().contains(context.self().name())) {
       heartbeats.sendCatalog();
     }

@@ -6,8 +6,10 @@ import io.puffinwal.ownership.internal.io.TaskScope;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -61,6 +63,9 @@ final class WorkerSet {
   private final Set<Item> unsettledItems =
       new TreeSet<>(Comparator.comparingInt(item -> item.index));
 
+  /** The tokens at which owners have released units to this member, until the table shows that. */
+  private final Map<Long, Long> releasedTokenByUnit = new HashMap<>();
+
   private int memberId = NO_MEMBER;
   private int assignedCount;
   private int servedCount;
@@ -91,6 +96,8 @@ final class WorkerSet {
   }
 
   void reconcileUnit(long unitKey) {
+    releasedTokenByUnit.computeIfPresent(
+        unitKey, (key, token) -> isSuccessor(key, token) ? token : null);
     int endIndex = catalog.findEndIndex(unitKey);
     int startIndex = catalog.findStartIndex(unitKey);
     boolean hasRole =
@@ -105,6 +112,23 @@ final class WorkerSet {
         item.reconcile();
       }
     }
+  }
+
+  /** Takes a unit over without waiting for the coordinator, if its owner has released it. */
+  void handleReport(Report report) {
+    if (report.kind() == Report.Kind.RELEASED && isSuccessor(report.key(), report.token())) {
+      releasedTokenByUnit.put(report.key(), report.token());
+      reconcileUnit(report.key());
+    }
+  }
+
+  /** Returns the owners of the units that are moving to this member. */
+  List<MemberInfo> listDonors() {
+    return unsettledItems.stream()
+        .filter(item -> !item.isAssigned)
+        .map(item -> table.findMember(table.getItemAssignment(item.key).ownerId()))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   MemberStatus createStatus() {
@@ -122,7 +146,7 @@ final class WorkerSet {
     Map<Long, Boolean> isCompleteByUnit = new TreeMap<>();
     for (Item item : unsettledItems) {
       long unitKey = table.getUnitKey(item.key);
-      Assignment assignment = table.getUnitAssignment(unitKey);
+      Assignment assignment = getAssignment(unitKey);
       if (item.isAssigned && assignment.isReleasing()) {
         isCompleteByUnit.merge(unitKey, !item.phase.isOwning(), Boolean::logicalAnd);
         continue;
@@ -147,6 +171,22 @@ final class WorkerSet {
           }
         });
     return List.copyOf(reports.subList(0, Math.min(reports.size(), MAX_REPORT_COUNT)));
+  }
+
+  /** Returns the table's assignment, or the one that the owner's release will cause. */
+  private Assignment getAssignment(long unitKey) {
+    Assignment assignment = table.getUnitAssignment(unitKey);
+    Long releasedToken = releasedTokenByUnit.get(unitKey);
+    return releasedToken != null && assignment.isReleasing() && isSuccessor(unitKey, releasedToken)
+        ? assignment.withOwner(memberId)
+        : assignment;
+  }
+
+  private boolean isSuccessor(long unitKey, long token) {
+    Assignment assignment = table.getUnitAssignment(unitKey);
+    return memberId != NO_MEMBER
+        && assignment.successorId() == memberId
+        && assignment.token() == token;
   }
 
   private boolean hasRole(Assignment assignment) {
@@ -181,7 +221,7 @@ final class WorkerSet {
     }
 
     void reconcile() {
-      Assignment assignment = table.getItemAssignment(key);
+      Assignment assignment = getAssignment(table.getUnitKey(key));
       boolean hasRole = hasRole(assignment);
       boolean isSuccessor = hasRole && assignment.successorId() == memberId;
       assignedCount -= isAssigned ? 1 : 0;
