@@ -178,3 +178,17 @@ A reviewer (a model) who had not written them compared three changed tests with 
 | The lost majority waits until every thread of the two zones has stopped | As strict. It pauses the same processes with the same signal, and no assertion or timeout changed. The old form could send an append before the fault had begun, which a correct system then committed |
 | An oversized request expects INVALID_ARGUMENT with its size, instead of RESOURCE_EXHAUSTED | **Not verifiable, and weaker above 16 MiB.** The change precedes the first commit, so only its author's [notes](gateway.md) describe the old form. At 4 MiB the new one is as strict. But the product only moved the unexplained CANCELLED to 16 MiB, which no test sent. Every size now gets the status, and a test sends 40 MiB to each method |
 | The write stream's flow control checks that a later command has not run | Stricter for its subject: it fails if the gateway both sends and reads without regard to the caller, which the old one passed. Removing only the check before a read passes, and rightly, because the limit on replies then stops the reading. **It lost two checks:** that another caller's *appends* commit meanwhile, and that the transport accepts a limited number of bytes. Both are restored |
+
+## The ledger example
+
+The rewrite of `examples/ledger` on owner groups lost two checks. The model that restored them had not written that change.
+
+| Check of 0.3.1 | After the rewrite | Now |
+|---|---|---|
+| `LedgerIT` killed, paused and released an owner three times each, with 400 unanswered payments on four shards. A successor had to see a payment exactly if its predecessor learned that it was committed | Two payers per shard, each with one pending request | `LedgerPipelineIT` has the same nine handovers and 27,000 payments, with all 400 on one shard. It compares each answer with the epoch of the payment's record. In one round a majority of nodes is paused first, so the appends are certain to be pending |
+| `ShardOwnerTest` required the answer `ABSENT` for an absent payment | Only the balance after a retry, which is the same for both outcomes | `ShardStateTest` checks the resolution and the balance before the retry, also with 399 payments pipelined behind the unknown one |
+
+The new ledger remembers only each payer's last payment, so the pipeline has 400 payers, where the old one had several pending payments per payer. The HTTP server has 64 threads, so the test has a small server of its own around the same state.
+One run had 696 absent payments, and 1,097 without an answer. Acknowledging a rejected append fails `LedgerPipelineIT`, and reporting an unknown outcome as a refusal fails `ShardStateTest`.
+
+`GroupScaleTest` now counts a join's traffic for 36 s instead of 3 s, because standbys are [rebalanced gradually](standby-pacing.md). Its limits are the same.

@@ -7,5 +7,4 @@ Topic: verification. Date: 2027-01-10. Result: What models' reviews and tests su
 - Just after a jump of its clock, `importRecord` caps a future timestamp instead of refusing it. `--cap-timestamps` with a fast clock fails midway, and completes when repeated.
 - A loaded node was marked with "is DOWN: it responds normally", for 0.4 s.
 - One of 835,000 truncations failed in the simulated run with 300 nodes, and was not traced.
-- Under stacked faults, a consumer group moved two slots only after 4.2 and 4.9 s. Ten targeted attempts did not reproduce that.
 - No test offers an untrusted certificate to the admin port.

@@ -2,6 +2,8 @@
 
 Topic: ownership. Date: 2027-01-10. Result: A lost zone's logs serve after 1.3-1.6 s and a fresh JVM takes over in 0.3-0.5 s; the deploy's pause and the others' p99 are not shown to meet their targets.
 
+[Later runs](standby-pacing.md) on tmpfs replace the VM's figures.
+
 "VM" is an otherwise idle 32-core VM, with three runs. "Shared" is a 32-core machine with a load average of 35 to 200, data on tmpfs, and one run each. Its latencies are only indications.
 
 ## The load

@@ -46,7 +46,7 @@ Tokens count per entry. One counter for the group would let a single log with a 
 - **A new member appends to a join log, and the coordinator then lists the heartbeat logs.** Polling would query every partition each second. Names in the join log itself would serialize a mass start, since its writers fence each other.
   Numbered heartbeat logs, which members reuse, would need no listing and no deletion, but a delayed joiner could fence an admitted member.
 
-A planned move passes through the coordinator: caught up, release, released, new owner. A successor that tails the old owner's heartbeats would save one append and one push, and was not needed for the target.
+A planned move passes through the coordinator: caught up, release, released, new owner. A successor that tails the old owner's heartbeats would save one append and one push, and was not needed for the target. It [was needed later](direct-handover.md).
 
 ## Snapshots
 
