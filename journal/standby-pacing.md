@@ -1,0 +1,45 @@
+# Pacing new standbys
+
+Topic: ownership. Date: 2027-01-10. Result: A member reads 16 MiB/s for new standbys, and standbys stay the default.
+
+"VM" is an otherwise idle 32-core VM with its data on tmpfs. It runs six nodes and nine members, with 3,600 logs, 108,000 records/s, TLS and 1.5 ms between zones, which keeps 19 to 23 cores busy.
+
+## Problem
+
+On [nine separate machines](nine-nodes.md), the other logs' p99 during a zone's loss was 85 ms with standbys and 36 ms without. The p99 by second showed when: 219, 565, 377 and 330 ms in the four seconds from the takeover on, and mostly 20 to 45 ms afterwards.
+
+A third of the logs lose their owner, and their standbys are promoted. Another third lose their standby. Two thirds thus need a new one, and each reads a snapshot and about 1 MB of records. The limit of four builds per member bounded the concurrency, but not the rate.
+The standbys had therefore doubled the replay that they were meant to avoid. A returning zone did the same, because one plan replaced a third of all standbys, and discarded those that were ready.
+
+I also suspected a burst of snapshots, since a new owner draws a new threshold. By arithmetic fewer than a tenth of the moved logs exceed it, at 64 KiB each.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| **A rate per member** | Chosen. Each of four permits is held until 4 MiB/s have covered its build. 16 MiB/s is a little more than a member's steady tails, and rebuilds 400 standbys in about 30 s. A permit is held for at most 1 s, so large states are not delayed for hours |
+| A duty cycle, which needs no constant | Not built. A small log's build is all round trips, so 10,000 of them would take minutes without loading anything |
+| The owner takes a snapshot for each new standby | Not built. It would read a sixteenth of the bytes here, but costs an open, a write and a truncation per log while a zone is down, and gains nothing for large states |
+| A shorter snapshot interval | Not built. It costs opens all the time |
+
+The price is a period in which some logs have no ready standby. A second failure then loads their snapshots, as a group without standbys does.
+
+The coordinator replaces a ready standby only gradually: once per second, a member receives at most 1/32 of its share. A report of pending builds would be exact, but needs a feedback loop through the heartbeats.
+A rebalancing also prefers logs whose standby is outside the receiver's zone, and can stay.
+
+A leaving member gave its logs to their standbys, from which the balancer moved them to its replacement. They now go to the least loaded member if the standby already has its share.
+
+## What these changes gain
+
+They were measured together, on the VM. The pacing acts during the loss, the gradual rebalancing after the return, and the choice of the successor in the deploy. Cells list single runs, in ms.
+
+| | Before | After |
+|---|---|---|
+| The others' p99 while a zone is paused | 12.6, 10.8 | 10.0, 8.6 |
+| Their p99 in the first two seconds of that | 24, 22; 25, 22 | 27, 18; 18, 17 |
+| Their p99 in the 8 s after the return | 35, 42 | 25, 32 |
+| Moves in a deploy of all members | 6,743 | 3,714 |
+| The others' worst 10 s p99 in that deploy | 17.4 | 12.1 |
+| Its pause, p50 and p99 | 36, 75 | 29, 58 |
+
+One machine has no network to saturate, so it understates the burst. In the simulator, `newStandbysReadAtALimitedRate` takes 0.1 s without the pacing.
