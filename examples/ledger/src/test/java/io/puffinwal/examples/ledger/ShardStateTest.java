@@ -100,14 +100,15 @@ class ShardStateTest {
     cluster.forceUnknownOutcome(SHARD, outcome);
     List<CompletableFuture<Outcome>> answers = new ArrayList<>();
     // One handler appends all payments before the first can fail.
-    catchThrowable(
-        group.submitRequest(
-                SHARD,
-                (shard, log) -> {
-                  payments.forEach(payment -> answers.add(shard.submitPayment(payment, log)));
-                  return answers.getLast();
-                })
-            ::join);
+    assertThatThrownBy(
+            group.submitRequest(
+                    SHARD,
+                    (shard, log) -> {
+                      payments.forEach(payment -> answers.add(shard.submitPayment(payment, log)));
+                      return answers.getLast();
+                    })
+                ::join)
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
     waitForTakeover(2);
 
     List<Throwable> failures =
