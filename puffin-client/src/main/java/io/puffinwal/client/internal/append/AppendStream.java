@@ -278,10 +278,13 @@ final class AppendStream {
         settleFrame(frame, zoneIndex, ack);
       }
     }
+    if (ack.refusals().isEmpty()) {
+      return;
+    }
     if (isVoting) {
       ack.refusals().forEach(refusal -> handleRefusal(zoneIndex, lastSequence, refusal));
     }
-    Frame refusedFrame = ack.refusals().isEmpty() ? null : window.findFrame(lastSequence);
+    Frame refusedFrame = window.findFrame(lastSequence);
     if (refusedFrame != null) {
       refusedFrame.acceptEntries(zoneIndex, ack.refusals());
       refusedFrame.refusingZones |= isVoting ? 1 << zoneIndex : 0;

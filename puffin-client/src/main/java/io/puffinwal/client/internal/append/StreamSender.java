@@ -266,7 +266,9 @@ final class StreamSender {
     for (int index = 0; index < frame.getRecordCount(); index++) {
       addBinding(boundSlots, frame.getSlot(index));
     }
-    frame.getTruncations().forEach(truncation -> addBinding(boundSlots, truncation.slot()));
+    for (var truncation : frame.getTruncations()) {
+      addBinding(boundSlots, truncation.slot());
+    }
     if (!newBindings.isEmpty()) {
       channel.send(0, new BindSlots(streamId, route.getPartition(), List.copyOf(newBindings)));
       newBindings.clear();

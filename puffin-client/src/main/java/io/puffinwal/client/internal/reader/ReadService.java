@@ -469,18 +469,22 @@ public final class ReadService {
   public List<LogRecord> convertRecords(LogName name, Segment segment, RecordBatch batch) {
     List<LogRecord> records = new ArrayList<>(batch.count());
     batch.copyRecords(
-        segment.getId(name).getTimestampBytes(),
-        (index, payload, timestampMillis, batchIndex, batchSize) ->
-            records.add(
-                new LogRecord(
-                    segment.startSequence() + index,
-                    segment.epoch(),
-                    payload,
-                    timestampMillis,
-                    batchIndex,
-                    batchSize)));
+        segment.getId(name).getTimestampBytes(), new RecordCollector(segment, records));
     cluster.getCounters().add(Counters.Name.READ_RECORDS, records.size());
     return Collections.unmodifiableList(records);
+  }
+
+  /** A capturing lambda is a native call per push with the JVM options of conf/jvm. */
+  private record RecordCollector(Segment segment, List<LogRecord> records)
+      implements RecordBatch.RecordConsumer {
+    @Override
+    public void acceptRecord(
+        long index, byte[] payload, long timestampMillis, int batchIndex, int batchSize) {
+      long sequence = segment.startSequence() + index;
+      records.add(
+          new LogRecord(
+              sequence, segment.epoch(), payload, timestampMillis, batchIndex, batchSize));
+    }
   }
 
   /** R30: reads a range, and then the rest of its first batch if that does not end in it. */
