@@ -1,6 +1,6 @@
 # An independent test of the backup
 
-Topic: verification. Date: 2027-01-10. Result: 48 restores lost no record and had no credit without its debit, but a store that lost objects under a running instance broke the whole backup.
+Topic: verification. Date: 2027-01-10. Result: 58 restores lost no record and had no credit without its debit, but a store that lost objects under a running instance broke the whole backup.
 
 ## Question
 
@@ -18,7 +18,7 @@ batches of up to 1,000 records, records of up to 2 MiB, truncations, deletions a
 | Ledger servers and one node | Pauses, and SIGKILL of a server |
 | A directory store | Full, read-only, absent, and in one run an empty mount point |
 | MinIO behind an HTTP proxy | Status 409, 500 and 503, resets, lost and truncated responses, timeouts, and writes that arrive up to 50 s after their connection has closed |
-| Clocks, through libfaketime | A node at +20 s, instances at +45 and -0.9 s, writers at +0.9, -0.9, -7 and -3,600 s. In the last three runs the writers' clocks also jumped by up to 0.48 s every 2 s |
+| Clocks, through libfaketime | A node at +20 s, instances at +45 and -0.9 s, writers at +0.9, -0.9, -7 and -3,600 s. In the last four runs the writers' clocks also jumped by up to 0.48 s every 2 s |
 
 The timelines had run lengths of 16 and 64 uploads, so that both levels of compaction and the retention happened within minutes. A reader and `verify` with earlier head hashes ran meanwhile.
 After the faults, the run waited for the watermark, killed all nodes and deleted their data. Each restore went to a new cluster. Its time was the watermark, the earliest time, a random time, or within 1 ms of a random credit.
@@ -44,9 +44,10 @@ The checker reported each of eight errors that were planted in a real restore's 
 | Directory | The backup starts 30 s after the writers | 11,785 | 106,963 | 4 | 0 |
 | Directory | After the first fixes; empty mount point | 19,264 | 176,285 | 10 | 1 |
 | MinIO | After the first fixes; retention of 40 s | 28,337 | 239,786 | 4 | 1 |
-| MinIO | After all fixes below; timeouts | 24,321 | 193,217 | 10 | 1 |
+| MinIO | After all fixes but the last; timeouts | 24,321 | 193,217 | 10 | 1 |
+| Directory | After all fixes | 13,681 | 125,925 | 10 | 0 |
 
-The three violations are the last finding below. The watermark was 2.5 to 3.1 s old when the nodes were killed. Fifteen of the restores were killed twice and continued, and twelve of those had created logs before a kill.
+The three violations are the last finding below. The watermark was 2.5 to 3.1 s old when the nodes were killed. Eighteen of the restores were killed twice and continued, and fifteen of those had created logs before a kill.
 
 `verify` found 31 of 31 altered, shortened, extended, removed and swapped objects or directories. Two removals that included the receipts needed `--head`, as the manual says. A removal of only the receipts is not reported.
 
@@ -66,7 +67,7 @@ a kill during a compaction with parts, at the default run lengths; a TLS cluster
 | A log that was created after the restore's time accepted its old tokens | Fixed |
 | A restore before a missing object accepts the tokens after that object | A limit in the manual |
 | If the store returns to an older copy while no instance runs, a log that was created and deleted in the lost interval goes unnoticed | A limit in the manual |
-| A deleted log that was created again before the restore's time, and had no new record yet, is restored as deleted. A re-creation is dated after its observation, so the window includes any outage of the backup. Its sequences and tokens are right | Open when this test ended |
+| A deleted log that was created again before the restore's time, and had no new record yet, was restored as deleted. A re-creation was dated after its observation, so the window included any outage of the backup | Fixed. It is dated like a first creation |
 
 Each fix was confirmed with the script that had shown its bug. Only the last finding came from the random runs. Their store faults at first made requests fail, whereas the worst bug needed a store that accepts writes and then loses them.
 
