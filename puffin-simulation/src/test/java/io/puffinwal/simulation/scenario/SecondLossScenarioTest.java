@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.scenario;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.LogWriter;
@@ -82,19 +83,15 @@ class SecondLossScenarioTest extends DirectClientScenario {
   void logsWithRecordsInFlightMoveOnlyAfterTheirBacklog() {
     startWriterAndPauseZone();
     voter.getProcess().pause();
-    LogWriter writer = writers.getFirst();
-    var first = writer.appendRecord(new byte[8]);
+    List<CompletableFuture<Long>> appends = new ArrayList<>();
+    writers.forEach(writer -> appends.add(writer.appendRecord(new byte[8])));
     HeldMessages entries =
         recordMessages(
-            delivery ->
-                delivery.message() instanceof Append append
-                    && append.id().isMetadataLog()
-                    && append.id().name().toString().equals(writer.getName()));
+            delivery -> delivery.message() instanceof Append append && append.id().isMetadataLog());
     runMillis(700);
-    var last = writer.appendRecord(new byte[8]);
+    writers.forEach(writer -> appends.add(writer.appendRecord(new byte[8])));
 
-    waitForResult(first);
-    waitForResult(last);
+    appends.forEach(this::waitForResult);
 
     assertThat(entries.getCount()).isZero();
     runMillis(10_000);
