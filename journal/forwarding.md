@@ -69,7 +69,7 @@ The limit of 16 is a judgment between the two measured sizes: it keeps a cluster
 | Pings per client until its logs are open | 223 | 36 | 138 |
 | Messages that nodes receive per record | 14.4 | 14.5 | 14.6 |
 
-The load is light, so fixed traffic is most of those messages. These runs have no consumer. One of 835,000 truncations failed; the workload fences owners that may have one pending, but the cause was not traced.
+The load is light, so fixed traffic is most of those messages. These runs have no consumer. One of 835,000 truncations failed; the workload fences owners that may have one pending, which is [the probable cause](open-leads-0.4.md#traced).
 
 ## Safety
 

@@ -5,6 +5,12 @@ Topic: verification. Date: 2027-01-10. Result: What models' reviews and tests su
 ## Seen, without a test
 
 - Just after a jump of its clock, `importRecord` caps a future timestamp instead of refusing it. `--cap-timestamps` with a fast clock fails midway, and completes when repeated.
-- A loaded node was marked with "is DOWN: it responds normally", for 0.4 s.
-- One of 835,000 truncations failed in the simulated run with 300 nodes, and was not traced.
+- In `OverloadedClusterScenarioTest`, a restarted node stays `DOWN` for up to 8 s in about a third of the seeds, although it is ready. The cause was not traced.
 - No test offers an untrusted certificate to the admin port.
+
+## Traced
+
+- **"is DOWN: it responds normally".** The controller logged its current observation when the write of an earlier one completed. A node that was silent for 0.7 s and then answered gives that line in `ControllerLogScenarioTest`. The log now has the cause of the published condition.
+- **One of 835,000 truncations failed with 300 nodes.** The workload closes or fences writers without waiting for their truncations. Assuming 4 ms per truncation, its rate of takeovers predicts 0.7 failures. A run with six nodes and 1,000 times as many takeovers per log
+  had 6 in 14,450, all `ClosedException`. The large run did not record the exception, and was not repeated.
+- **A scenario starved the nodes that it observed.** Its condition called `isReady` after every event, which read a node's clock, and the simulator charges for that. Nodes then fell silent for seconds. `isReady` no longer reads the clock.

@@ -58,7 +58,26 @@ The commit "Limit other joins while a stalled partition is joined" limits a node
 Open logs resume 0.3 s sooner, but their backlog then slows the remaining joins. Takeovers are constant, and one whose metadata log is in the last partition waits 0.6 s longer. So the longest wait of all is worse, and the commit was reverted.
 Without the limit, the check gains nothing and the cancellation 0.1 s, which does not pay for their code.
 
-## Next
+## The timeline on real processes
 
-- Read a join's tails in batches. Their reads are about 40% of the messages that the substitute handles for its joins.
-- Let a new controller probe all nodes when it is elected, not at its next tick.
+A temporary patch logged the steps in `customer-second-loss`, on a machine with twice as many runnable threads as cores. Three of the six writers had used the dead node. The times are therefore too long, but the counts and CPU times show the work.
+
+| Time, s | Step | Work on the substitute's loop |
+|---|---|---|
+| 0.72 | The node is down, and its substitute is named | |
+| 0.74-1.21 | 512 joins. Those of the three stalled partitions end last | 1,778 tails with 28 MB. The loop is saturated |
+| 1.22-1.31 | The joins are recorded, and the writers adopt that state | |
+| 1.31-1.75 | The writers send their frames again | 270 ms for the same 28 MB, now as duplicates, each of which is read and compared (R4) |
+| Until 1.84 | Each log rolls to the partition that its writer chose at 0.6 s, and sends its backlog there | The rolls and the backlog queue behind the duplicates |
+
+So the longest wait is not that of the first commit. It belongs to a hot log's records beyond its window of 64, and lasts until the substitute has worked off everything that the stall has accumulated. Two changes remove work from that interval.
+
+1. **A stream sends nothing new once only a minority has acknowledged its oldest frame for 150 ms.** It had flushed once per tick, and each such record crossed the substitute's loop twice on slow paths. The tails shrink from 9.4 to 2.1 MB per writer, but their number only from 590 to 490,
+   and the duplicates' time falls to about 110 ms. A stream that nobody answers still flushes once per tick.
+2. **A log with records in flight starts no roll during such a stall, and no log does for 1 s after a substitute has ended it.** Its drain could not finish anyway, and hot logs moved first.
+
+| Not kept | Result |
+|---|---|
+| 512 instead of 64 concurrent tail reads, with barriers deferred for the whole 3 s | The joins took 0.46 s as before, and 0.29 instead of 0.40 s with the first change; one noisy run each. They are bound by CPU time, not by round trips |
+| A new controller probes all nodes when it is elected | Simulated, it names the substitute after 517-621 instead of 614-720 ms. But the loss of any other node takes 611-699 ms, so the controller's is not the worst case, as I had assumed. It would only replace a paused controller sooner |
+| A shorter stall timeout while a zone is down | Not tried. It would replace healthy nodes during pauses of 300 ms, when the survivors are busiest |
