@@ -1,6 +1,5 @@
 package io.puffinwal.simulation.scenario;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.LogWriter;
@@ -16,6 +15,7 @@ import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 

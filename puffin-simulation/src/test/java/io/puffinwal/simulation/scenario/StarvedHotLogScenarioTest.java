@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.simulation.runtime.CpuCost;
 import io.puffinwal.simulation.runtime.NetworkProfile;
 import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
@@ -28,6 +29,8 @@ class StarvedHotLogScenarioTest extends DirectClientScenario {
   private static final byte[] PAYLOAD = new byte[8];
 
   private final List<PuffinClient> clients = new ArrayList<>();
+  private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
+  private Duration maxPause = Duration.ofMillis(80);
   private Duration meanRunTime = Duration.ofMillis(60);
   private LongStream.Builder latencyNanos = LongStream.builder();
 
@@ -70,6 +73,24 @@ class StarvedHotLogScenarioTest extends DirectClientScenario {
     assertThat(countRolls()).isEqualTo(settledRollCount);
   }
 
+  /** A writer that pauses between two acknowledgements measures a delay of the second voter. */
+  @RepeatedTest(2)
+  void starvedWritersStayDuringAZoneOutage() {
+    startHotLogs(3, 3);
+    isolateZone(ZONE_C);
+    runMillis(2000);
+    long rollCount = countRolls();
+    maxPause = Duration.ofMillis(300);
+
+    for (SimulatedProcess process : clientProcesses) {
+      process.setCpuCost(CpuCost.ONE_CORE.multiplyBy(30));
+      schedulePause(process, scheduler.getRandom().split());
+    }
+    runMillis(20_000);
+
+    assertThat(countRolls()).isEqualTo(rollCount);
+  }
+
   private void assertLatencyRecoversAndMovesEnd() {
     runMillis(3000);
     long rollCount = countRolls();
@@ -93,6 +114,7 @@ class StarvedHotLogScenarioTest extends DirectClientScenario {
               network.createEndpoint(process),
               builder -> builder.setMaxPendingAppendsPerLog(100_000));
       clients.add(client);
+      clientProcesses.add(process);
       LogWriter writer = waitForResult(client.openWriter("hot/" + index));
       starts.add(() -> process.schedulePeriodically(APPEND_INTERVAL, () -> appendRecords(writer)));
     }
@@ -124,8 +146,7 @@ class StarvedHotLogScenarioTest extends DirectClientScenario {
 
   private void schedulePause(SimulatedProcess process, RandomSource random) {
     long runNanos = (long) (random.nextExponential() * meanRunTime.toNanos());
-    long pauseNanos =
-        random.nextLong(Duration.ofMillis(20).toNanos(), Duration.ofMillis(80).toNanos());
+    long pauseNanos = random.nextLong(Duration.ofMillis(20).toNanos(), maxPause.toNanos());
     scheduler.schedule(runNanos, process::pause);
     scheduler.schedule(
         runNanos + pauseNanos,

@@ -317,7 +317,8 @@ public final class AffinityPlacement implements Placement, Watcher {
   }
 
   private long getQueueDelayNanos(String nodeId) {
-    return QueueDelays.getCurrentNanos(loadByDeclaredNodeId.get(nodeId));
+    return delays.selectSignificantNanos(
+        QueueDelays.getCurrentNanos(loadByDeclaredNodeId.get(nodeId)));
   }
 
   private String getPreferredNodeId(int zoneIndex) {

@@ -15,10 +15,11 @@ import java.util.Map;
  * Measures one event loop's appends, for the flush trigger, the read window and the placement. See
  * journal/delay-estimator.md. Not thread-safe.
  *
- * <p>A node's <em>delay</em> is measured against the other voters, so a pause of this process does
- * not count. It is the greater of its <em>quorum wait</em>, the time that commits wait for it after
- * the first acknowledgement, and its <em>lag</em>, the whole ticks by which it trails even if no
- * commit waits.
+ * <p>A node's <em>delay</em> is measured against the other voters. A pause of this process between
+ * two acknowledgements looks the same, so it counts only above the delay of this event loop. It is
+ * the greater of its <em>quorum wait</em>, the time that commits wait for it after the first
+ * acknowledgement, and its <em>lag</em>, the whole ticks by which it trails even if no commit
+ * waits.
  */
 public final class DelayEstimator implements Watcher {
   /** Exceeds the difference between the round trips to the own zone and to another. */
@@ -30,10 +31,15 @@ public final class DelayEstimator implements Watcher {
   /** A shorter lag is a stall, or a replacement of a voter that ends by itself. */
   private static final int SUSTAINED_LAG_TICKS = 10;
 
+  /** A pause between two ticks delays neither, so this loop's delay needs many samples. */
+  private static final int OWN_DELAY_TICKS = 2 * AffinityPlacement.TICKS_PER_SECOND;
+
   /** Nothing measures a node that this client has left, so its last delay counts for this long. */
   private static final int MEMORY_TICKS = 60 * AffinityPlacement.TICKS_PER_SECOND;
 
-  /** The last samples of one delay, which counts once it recurs in about half of them. */
+  /**
+   * The last samples of one delay, which by default counts once it recurs in about half of them.
+   */
   private static final class DelayHistory {
     private final int sustainedCount;
     private final long[] sampleNanos;
@@ -42,8 +48,12 @@ public final class DelayEstimator implements Watcher {
     long peakNanos;
 
     DelayHistory(int sustainedCount) {
+      this(sustainedCount, 2 * sustainedCount + 2);
+    }
+
+    DelayHistory(int sustainedCount, int sampleCount) {
       this.sustainedCount = sustainedCount;
-      sampleNanos = new long[2 * sustainedCount + 2];
+      sampleNanos = new long[sampleCount];
     }
 
     void addSample(long nanos) {
@@ -85,10 +95,13 @@ public final class DelayEstimator implements Watcher {
 
   private final ClusterView cluster;
   private final Map<String, NodeDelay> delayByNodeId = new HashMap<>();
+  private final DelayHistory ownDelays = new DelayHistory(SUSTAINED_WAIT_TICKS, OWN_DELAY_TICKS);
+  private long lastTickNanos;
   private long meanRoundTripNanos;
 
   public DelayEstimator(ClusterView cluster) {
     this.cluster = cluster;
+    lastTickNanos = cluster.getLoop().getNanoTime();
     cluster.addWatcher(this);
   }
 
@@ -133,7 +146,14 @@ public final class DelayEstimator implements Watcher {
 
   /** Returns the delay that recurs in the node's last samples, or 0 if it is negligible. */
   long getDelayNanos(String nodeId) {
-    return delayByNodeId.getOrDefault(nodeId, NO_DELAY).getSustainedNanos();
+    return selectSignificantNanos(delayByNodeId.getOrDefault(nodeId, NO_DELAY).getSustainedNanos());
+  }
+
+  /**
+   * Returns a node's {@code delayNanos}, or 0 if this event loop is recurrently delayed as long.
+   */
+  long selectSignificantNanos(long delayNanos) {
+    return delayNanos > ownDelays.sustainedNanos ? delayNanos : 0;
   }
 
   /** Returns by how many the node's recent ticks with a delay outnumber those without. */
@@ -155,6 +175,9 @@ public final class DelayEstimator implements Watcher {
 
   @Override
   public void handleTick() {
+    long nowNanos = cluster.getLoop().getNanoTime();
+    ownDelays.addSample(Math.max(0, nowNanos - lastTickNanos - NodeChannel.TICK.toNanos()));
+    lastTickNanos = nowNanos;
     delayByNodeId.values().removeIf(old -> cluster.getTick() - old.lastSampleTick > MEMORY_TICKS);
     for (NodeDelay delay : delayByNodeId.values()) {
       if (delay.frameCount > 0) {
@@ -173,7 +196,10 @@ public final class DelayEstimator implements Watcher {
       }
       if (delay.frameCount > 0 || delay.lagTicks >= 0) {
         delay.delayedTickCount =
-            Math.max(0, delay.delayedTickCount + (delay.getSustainedNanos() > 0 ? 1 : -1));
+            Math.max(
+                0,
+                delay.delayedTickCount
+                    + (selectSignificantNanos(delay.getSustainedNanos()) > 0 ? 1 : -1));
       }
       delay.frameCount = 0;
       delay.totalWaitNanos = 0;
