@@ -1,6 +1,7 @@
 """The parts of the Python package that other clients lack, and the examples."""
 
 import asyncio
+import concurrent.futures
 import math
 import pickle
 import struct
@@ -74,6 +75,23 @@ def test_wait_in_a_callback_raises_an_error(gateway, client, log_name):
         writer.submit_record(b"first").add_done_callback(wait_for_client)
     wait_until(lambda: len(errors) == 2)
     assert writer.append_record(b"second", TIMEOUT_SECONDS) == 1
+
+
+def test_futures_work_with_threads_and_the_standard_library(gateway, client, log_name):
+    writer = client.open_writer(log_name)
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        with pause_processes([gateway.process.pid]):
+            outcomes = [writer.submit_record(b"record") for _ in range(100)]
+            waits = [executor.submit(outcomes[-1].result) for _ in range(4)]
+            for timeout in [-1, 0, 0.1]:
+                with pytest.raises(TimeoutError):
+                    outcomes[-1].result(timeout)
+            assert not outcomes[0].cancel()
+            assert not concurrent.futures.wait(outcomes, 0).done
+        completed = concurrent.futures.as_completed(outcomes, TIMEOUT_SECONDS)
+        assert sorted(outcome.result() for outcome in completed) == list(range(100))
+        assert [wait.result(TIMEOUT_SECONDS) for wait in waits] == [99] * 4
+    assert vars(outcomes[0]).keys() == vars(concurrent.futures.Future()).keys()
 
 
 def test_errors_can_be_pickled():

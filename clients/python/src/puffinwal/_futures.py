@@ -1,5 +1,6 @@
 """The client's futures, and their conversion for asyncio."""
 
+import _thread
 import asyncio
 import math
 import threading
@@ -19,8 +20,39 @@ class ResponseThread(threading.Thread):
     """Handles a stream's responses, and so completes its futures."""
 
 
+class _Condition(_thread.RLock):  # type: ignore[misc]
+    """What a Future uses of `threading.Condition`, which has nine objects and was the largest cost of an append."""
+
+    _waiters: tuple[_thread.LockType, ...] = ()
+
+    def wait(self, timeout: float | None) -> None:
+        waiter = _thread.allocate_lock()
+        waiter.acquire()
+        self._waiters += (waiter,)
+        self.release()
+        try:
+            waiter.acquire(timeout=-1 if timeout is None else max(0.0, timeout))
+        finally:
+            self.acquire()
+            self._waiters = tuple(other for other in self._waiters if other is not waiter)
+
+    def notify_all(self) -> None:
+        """A future calls it once."""
+        for waiter in self._waiters:
+            waiter.release()
+
+
 class ClientFuture(Future[T]):
     """Can be awaited. It cannot be cancelled, because its operation would continue."""
+
+    def __init__(self) -> None:
+        """Sets the fields of `Future.__init__`, for a running future."""
+        self._condition = _Condition()  # type: ignore[assignment]
+        self._state = "RUNNING"
+        self._result = None
+        self._exception = None
+        self._waiters = []
+        self._done_callbacks: list[Callable[[Future[T]], object]] = []
 
     def result(self, timeout: float | None = None) -> T:
         if isinstance(threading.current_thread(), ResponseThread) and not self.done():
@@ -48,15 +80,9 @@ def validate_timeout(timeout: float | None) -> float | None:
     return None if timeout is None or timeout >= threading.TIMEOUT_MAX / 2 else float(timeout)
 
 
-def create_future() -> ClientFuture[Any]:
-    future: ClientFuture[Any] = ClientFuture()
-    future.set_running_or_notify_cancel()
-    return future
-
-
 def transform_future(source: Future[T], get_result: Callable[[Future[T]], R]) -> Future[R]:
     """Returns a future of what `get_result` returns or raises once `source` is done."""
-    target: Future[R] = create_future()
+    target: Future[R] = ClientFuture()
 
     def complete_target(done: Future[T]) -> None:
         try:
@@ -72,7 +98,7 @@ def transform_future(source: Future[T], get_result: Callable[[Future[T]], R]) ->
 
 def join_futures(futures: list[Future[None]]) -> Future[None]:
     """Returns a future that completes when all of `futures` have, or fails like the first that fails."""
-    joined: Future[None] = create_future()
+    joined: Future[None] = ClientFuture()
     remaining = iter(futures)
 
     def wait_for_next(done: Future[None] | None) -> None:

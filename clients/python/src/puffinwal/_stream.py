@@ -10,7 +10,7 @@ from typing import Any
 import grpc
 
 from puffinwal import gateway_pb2 as pb
-from puffinwal._futures import ResponseThread, create_future
+from puffinwal._futures import ClientFuture, ResponseThread
 from puffinwal._rpc import Connection, decode_failure
 from puffinwal.errors import ClosedError
 
@@ -23,7 +23,7 @@ class Stream:
 
     def __init__(self, connection: Connection, method_name: str) -> None:
         self.lock = threading.Lock()
-        self.termination: Future[None] = create_future()
+        self.termination: Future[None] = ClientFuture()
         self.end_cause: Exception | None = None
         self._connection = connection
         # None half-closes the call. The writers' windows bound the appends in it.
@@ -38,7 +38,7 @@ class Stream:
 
     def start_request(self, command: Command, decode: Callable[[Any], Any] = lambda _: None) -> Future[Any]:
         """Returns a future of `decode(reply)`, which runs before any later response is handled."""
-        future = create_future()
+        future: Future[Any] = ClientFuture()
         with self.lock:
             if self.end_cause is None:
                 command.request_id = next(self._request_ids)

@@ -8,7 +8,7 @@ from typing import Self
 
 from puffinwal import errors
 from puffinwal import gateway_pb2 as pb
-from puffinwal._futures import ClientFuture, check_may_block, create_future, transform_future, validate_timeout
+from puffinwal._futures import ClientFuture, check_may_block, transform_future, validate_timeout
 from puffinwal._reader import PageIterator, Reader
 from puffinwal._rpc import Connection, decode_failure
 from puffinwal._stream import Stream
@@ -20,6 +20,12 @@ _RECORD_OVERHEAD_BYTES = 128
 _MAX_COMMAND_BYTES = 1100
 # A request takes no further command at this cost, so it has at most 4,096 commands and less than 4 MiB.
 _TARGET_REQUEST_BYTES = 4096 * _RECORD_OVERHEAD_BYTES
+# A message costs as much CPU time as ten appends, so both directions limit their rate. See journal/gateway-speed.md.
+_RESPONSE_WINDOW = 3
+_MAX_REQUEST_INTERVAL_SECONDS = 1e-3
+_INTERVAL_PER_PENDING_APPEND_SECONDS = 1e-4
+# This command only causes a request, which raises the limit on responses.
+_RAISE_LIMIT = object()
 
 
 class Append:
@@ -32,7 +38,7 @@ class Append:
         self.payloads = tuple(payloads)
         self.cost_bytes = compute_cost_bytes(self.payloads)
         self.sequence = -1
-        self.outcome: ClientFuture[int] = create_future()
+        self.outcome: ClientFuture[int] = ClientFuture()
 
 
 def compute_cost_bytes(payloads: Sequence[bytes]) -> int:
@@ -57,6 +63,9 @@ class WriteStream(Stream):
         self.writers: dict[int, Writer] = {}
         self.max_pending_bytes = max_pending_bytes
         self.pending_bytes = 0
+        self.pending_count = 0
+        self._response_count = 0
+        self._response_limit = 0
         super().__init__(connection, "Write")
 
     def start_open(self, log_name: str, fencing_token: int | None) -> Future["Writer"]:
@@ -75,7 +84,11 @@ class WriteStream(Stream):
     def _iterate_requests(self) -> Iterator[pb.WriteRequest]:
         commands = self._commands
         while (command := commands.get()) is not None:
-            request = pb.WriteRequest()
+            # Few pending appends come from callers that wait for them, so a delay would gain nothing.
+            interval = min(_MAX_REQUEST_INTERVAL_SECONDS, self.pending_count * _INTERVAL_PER_PENDING_APPEND_SECONDS)
+            next_request_time = time.monotonic() + interval
+            self._response_limit = self._response_count + _RESPONSE_WINDOW
+            request = pb.WriteRequest(response_limit=self._response_limit)
             request_bytes = 0
             while command is not None:
                 if isinstance(command, Append):
@@ -87,7 +100,7 @@ class WriteStream(Stream):
                     append.payloads.extend(command.payloads)
                     command.payloads = ()
                     request_bytes += command.cost_bytes
-                else:
+                elif command is not _RAISE_LIMIT:
                     request.commands.append(command)
                     request_bytes += _MAX_COMMAND_BYTES
                 if request_bytes >= _TARGET_REQUEST_BYTES or commands.empty():
@@ -96,13 +109,30 @@ class WriteStream(Stream):
             if command is None:  # Only the end of the call sends it.
                 return
             yield request
+            if request_bytes < _TARGET_REQUEST_BYTES and (delay := next_request_time - time.monotonic()) > 0:
+                time.sleep(delay)
 
     def _handle_response(self, response: pb.WriteResponse) -> None:
+        self._response_count += 1
+        if self._response_count >= self._response_limit:
+            self.send_command(_RAISE_LIMIT)
         for reply in response.replies:
             self._handle_reply(reply)
-        for progress in response.progress:
-            if writer := self.writers.get(progress.writer_id):
-                writer._handle_progress(progress)
+        committed_appends: list[Append] = []
+        # A lock per writer's progress would make this thread and an appending one switch at each record.
+        with self.lock:
+            signals = [
+                (writer, progress)
+                for progress in response.progress
+                if (writer := self.writers.get(progress.writer_id))
+                and writer._apply_progress(progress, committed_appends)
+            ]
+        for append in committed_appends:
+            append.outcome.set_result(append.sequence)
+        for writer, progress in signals:
+            if progress.HasField("stop"):
+                writer._stop_writer(decode_failure(progress.stop.cause), progress.stop.rejected_start_sequence)
+            writer._signal_capacity_change()
 
     def _handle_end(self, cause: Exception) -> None:
         with self.lock:
@@ -129,7 +159,7 @@ class Writer:
         self.committed_end_sequence: int = opened.settled_end_sequence
         self.last_timestamp_millis: int = opened.last_timestamp_millis
         """No committed record has a later timestamp. Pass it to `raise_timestamp` of the log with the effect."""
-        self.termination: Future[Exception] = create_future()
+        self.termination: Future[Exception] = ClientFuture()
         """Completes with the reason why the writer has stopped."""
         self._stream = stream
         self._reader = reader
@@ -140,7 +170,7 @@ class Writer:
         self._waiting: OrderedDict[Append, None] = OrderedDict()
         self._capacity_change: Future[None] | None = None
         self._pending_bytes = 0
-        self._last_outcome: Future[int] = create_future()
+        self._last_outcome: Future[int] = ClientFuture()
         self._last_outcome.set_result(-1)
         self._storage_failure: pb.Failure | None = None
         self._stop_cause: Exception | None = None
@@ -291,7 +321,7 @@ class Writer:
         with self._stream.lock:
             if self._stop_cause is not None or not self._find_refusal(cost_bytes):
                 return None
-            self._capacity_change = self._capacity_change or create_future()
+            self._capacity_change = self._capacity_change or ClientFuture()
             return self._capacity_change
 
     def _signal_capacity_change(self) -> None:
@@ -328,6 +358,7 @@ class Writer:
         self._pending.append(append)
         self._pending_bytes += append.cost_bytes
         self._stream.pending_bytes += append.cost_bytes
+        self._stream.pending_count += 1
         self._last_outcome = append.outcome
         self._stream.send_command(append)
 
@@ -337,25 +368,22 @@ class Writer:
             append = self._pending.popleft()
             self._pending_bytes -= append.cost_bytes
             self._stream.pending_bytes -= append.cost_bytes
+            self._stream.pending_count -= 1
             appends.append(append)
         return appends
 
-    def _handle_progress(self, progress: pb.WriterProgress) -> None:
+    def _apply_progress(self, progress: pb.WriterProgress, committed_appends: list[Append]) -> bool:
+        """The caller holds the lock. Returns True if the writer has stopped, or somebody waits for its capacity."""
         is_storage_full = progress.HasField("backpressure") and progress.backpressure.code != pb.Failure.QUEUE_FULL
-        has_stopped = progress.HasField("stop")
-        with self._stream.lock:
-            self.committed_end_sequence = progress.committed_end_sequence
-            self.last_timestamp_millis = progress.last_timestamp_millis
-            self._storage_failure = progress.backpressure if is_storage_full else None
-            committed_appends = self._take_appends(self.committed_end_sequence)
-            if self._waiting and not has_stopped:
-                self._accept_waiting_appends()
-        for append in committed_appends:
-            append.outcome.set_result(append.sequence)
-        if has_stopped:
-            self._stop_writer(decode_failure(progress.stop.cause), progress.stop.rejected_start_sequence)
-        elif self._capacity_change is not None:
-            self._signal_capacity_change()
+        self.committed_end_sequence = progress.committed_end_sequence
+        self.last_timestamp_millis = progress.last_timestamp_millis
+        self._storage_failure = progress.backpressure if is_storage_full else None
+        committed_appends += self._take_appends(self.committed_end_sequence)
+        if progress.HasField("stop"):
+            return True
+        if self._waiting:
+            self._accept_waiting_appends()
+        return self._capacity_change is not None
 
     def _stop_writer(self, cause: Exception, rejected_start_sequence: int | None = None) -> bool:
         """Returns False if it had stopped. Only the gateway can state that a pending append is rejected."""

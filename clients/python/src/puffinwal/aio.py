@@ -15,7 +15,7 @@ from typing import Any, Self, TypeVar, cast
 
 from puffinwal import _client, _reader, _writer
 from puffinwal._consumer import ConsumeStream
-from puffinwal._futures import create_future, validate_timeout, wrap_future
+from puffinwal._futures import ClientFuture, validate_timeout, wrap_future
 from puffinwal._records import AppendOutcome, ConsumerCursor, ConsumerEvent, LogPage, LogRange, LogRecord, SlotAssigned
 from puffinwal.errors import ClosedError
 
@@ -56,7 +56,7 @@ class PageIterator:
         if self._next_page is None:
             if not self._stop_reading.alive:
                 raise ClosedError("Read is closed")
-            self._next_page = create_future()
+            self._next_page = ClientFuture()
             self._requests.put(self._next_page)
         page: list[LogRecord] | None = await wrap_future(self._next_page)
         if page is None:

@@ -45,6 +45,8 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
 
   private final Queue<WriteReply> replies = new ArrayDeque<>();
   private long lastWriterId;
+  private long responseCount;
+  private long responseLimit = Long.MAX_VALUE;
   private int outstandingReplyCount;
   private long pendingAppendBytes;
   private boolean isHalfClosed;
@@ -64,18 +66,25 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
           "The request has too many commands: commandCount=%d limit=%d"
               .formatted(request.getCommandsCount(), MAX_COMMAND_COUNT));
     }
+    if (request.hasResponseLimit()) {
+      responseLimit = request.getResponseLimit();
+    }
     request.getCommandsList().forEach(this::handleCommand);
   }
 
   @Override
   void handleHalfClose() {
     isHalfClosed = true;
+    responseLimit = Long.MAX_VALUE;
     writers.values().forEach(GatewayWriter::closeWriter);
   }
 
   @Override
   void advanceCall() {
-    while (responses.isReady() && !(replies.isEmpty() && changedWriters.isEmpty())) {
+    // A reply ignores the limit, because unsent replies stop the requests that would raise it.
+    while (responses.isReady()
+        && (!replies.isEmpty() || (!changedWriters.isEmpty() && responseCount < responseLimit))) {
+      responseCount++;
       responses.onNext(takeResponse());
     }
     boolean isIdle = writers.isEmpty() && outstandingReplyCount == 0;

@@ -223,6 +223,24 @@ class WriteCallTest extends GatewayFixture {
   }
 
   @Test
+  void responseLimitMergesProgressButDelaysNoReply() throws Exception {
+    long writerId = stream.openWriter("log");
+    stream.call.sendMessage(WriteRequest.newBuilder().setResponseLimit(1).build());
+    for (int sequence = 0; sequence < 3; sequence++) {
+      stream.sendAppend(writerId, sequence, 1);
+      long committedCount = sequence + 1L;
+      waitUntil(() -> client.getMetrics().committedAppendCount() == committedCount);
+    }
+
+    stream.call.sendMessage(WriteRequest.newBuilder().setResponseLimit(2).build());
+
+    assertThat(stream.takeResponse().getProgress(0).getCommittedEndSequence()).isGreaterThan(1);
+    assertThat(verifyOwnership(writerId).hasFailure()).isFalse();
+    stream.call.halfClose();
+    waitForStop(writerId, 3, 3, Code.CLOSED);
+  }
+
+  @Test
   void closeAtTheWriterLimitAdmitsTheNextOpen() throws Exception {
     for (int index = 0; index < LIMITS.maxWriterCount(); index++) {
       stream.openWriter("log-" + index);
