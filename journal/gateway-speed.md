@@ -37,7 +37,7 @@ That core thus ends at about 250,000 records/s. The floor is the Java client its
 | 64 KiB | 2,349, 4,140 and 4,713/s |
 
 A payload is copied three times before the Java client copies it. I left that: at 1 KB it is an estimated 0.3 µs, and parsing in place would let one queued record retain a whole request, which the [budget](gateway-memory.md) would not see.
-A new gateway needs about 15 s of CPU time for compilation. It has no warm-up, so its first seconds under load are slower than these figures.
+A new gateway needs about 17 s of CPU time for compilation. It has no warm-up, so its first seconds under load are slower than these figures.
 
 ## Python's appends
 
@@ -63,4 +63,4 @@ At 25,000/s, the limit on responses halved the p99, from 26 to 12 ms. HTTP/2's o
 
 The smaller future sets the six private fields of the standard class, so that `wait` and `as_completed` still work. A test compares the fields, and passes on Python 3.11, 3.12 and 3.14.
 
-Not built: a transport on `grpc.aio`, which would save the asyncio form its threads, but repeat the outcome logic. The remaining profile at 12,000/s is flat: a fifth is the generator's own sleeps, and a quarter is grpcio.
+Not built: a transport on `grpc.aio`, which would save the asyncio form its threads, but repeat the outcome logic. The remaining profile at 12,000/s is flat: a sixth is the generator's own sleeps, and a fifth is grpcio.

@@ -4,6 +4,7 @@ import io.puffinwal.backup.BackupInstance;
 import io.puffinwal.backup.BackupSettings;
 import io.puffinwal.backup.store.ObjectStore;
 import io.puffinwal.cli.admin.AdminConnection;
+import io.puffinwal.cli.metrics.MetricsServer;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.console.ClientOptions;
 import io.puffinwal.console.ExitCodes;
@@ -76,7 +77,10 @@ final class StartCommand implements Callable<Integer> {
       try (PuffinClient client =
               clientOptions.createClientBuilder().setClusterId(clusterId).build();
           BackupInstance instance = BackupInstance.start(client, clusterId, store, settings);
-          var _ = metricsAddress == null ? null : new MetricsServer(metricsAddress, instance)) {
+          var _ =
+              metricsAddress == null
+                  ? null
+                  : new MetricsServer(metricsAddress, new BackupMetricsRegistry(instance))) {
         Runtime.getRuntime().addShutdownHook(new Thread(instance::close));
         System.err.printf(
             "Backing up: prefix=%s store=%s timeline=%d consumers=%s%n",

@@ -1,27 +1,17 @@
 package io.puffinwal.cli.backup;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.puffinwal.backup.BackupInstance;
 import io.puffinwal.backup.BackupMetrics;
-import io.puffinwal.runtime.transport.Addresses;
-import java.io.IOException;
-import java.net.BindException;
-import java.net.InetSocketAddress;
-import java.util.concurrent.Executors;
 import java.util.function.ToDoubleFunction;
 
-/** Serves the metrics of an instance at {@code /metrics}. */
-final class MetricsServer implements AutoCloseable {
-  private final PrometheusRegistry registry = new PrometheusRegistry();
+/** The metrics of an instance. */
+final class BackupMetricsRegistry extends PrometheusRegistry {
   private final BackupInstance instance;
-  private final HttpServer server;
 
-  MetricsServer(String address, BackupInstance instance) throws IOException {
+  BackupMetricsRegistry(BackupInstance instance) {
     this.instance = instance;
     addGauge("shards", "The shards that this instance uploads.", BackupMetrics::shardCount);
     addGauge(
@@ -32,21 +22,6 @@ final class MetricsServer implements AutoCloseable {
     addCounter("payload_bytes", "Payloads in those uploads.", BackupMetrics::payloadBytes);
     addCounter("upload_failures", "Failed store requests.", BackupMetrics::uploadFailureCount);
     addCounter("compaction_failures", "Failed compactions.", BackupMetrics::compactionFailureCount);
-    InetSocketAddress parsed = Addresses.parse(address);
-    try {
-      server =
-          HttpServer.create(new InetSocketAddress(parsed.getHostString(), parsed.getPort()), 0);
-    } catch (BindException e) {
-      throw new IOException("Cannot listen: address=%s. %s".formatted(address, e.getMessage()), e);
-    }
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/metrics", this::handleExchange);
-    server.start();
-  }
-
-  @Override
-  public void close() {
-    server.stop(0);
   }
 
   private void addGauge(String name, String help, ToDoubleFunction<BackupMetrics> getValue) {
@@ -55,7 +30,7 @@ final class MetricsServer implements AutoCloseable {
         .help(help)
         .labelNames("backup")
         .callback(gauge -> gauge.call(getValue.applyAsDouble(instance.getMetrics()), getLabel()))
-        .register(registry);
+        .register(this);
   }
 
   private void addCounter(String name, String help, ToDoubleFunction<BackupMetrics> getValue) {
@@ -64,19 +39,10 @@ final class MetricsServer implements AutoCloseable {
         .help(help)
         .labelNames("backup")
         .callback(count -> count.call(getValue.applyAsDouble(instance.getMetrics()), getLabel()))
-        .register(registry);
+        .register(this);
   }
 
   private String getLabel() {
     return instance.getConsumerNames().getFirst();
-  }
-
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      var writer = PrometheusTextFormatWriter.create();
-      exchange.getResponseHeaders().set("Content-Type", writer.getContentType());
-      exchange.sendResponseHeaders(200, 0);
-      writer.write(exchange.getResponseBody(), registry.scrape());
-    }
   }
 }
