@@ -35,6 +35,10 @@ An account per writer would be more exact, but each eviction would search 100,00
 Consumers are the exception, and reserve their worst case through a count. Their buffer is inside the Java client, where the gateway cannot see it. I first charged at least the polled events.
 The measurement above showed that 33 healthy consumers with a backlog would then evict each other from a budget of 1 GiB. Halving the read-ahead halved the reservation to 32 MiB. An idle writer measured 2,041 bytes.
 
+**Reads need a count too, which I had wrongly ruled out above.** While I checked that a test fails without its fix, the gateway died of a full *heap*, which that fix does not concern. A page is charged when it reaches its call,
+but the Java client first assembles a whole batch, and all tails of a log do that at once. With 1,000 tails and batches of 2 MB, the unchanged gateway exhausted a heap of 256 MiB as well.
+Each read now reserves 3 MiB through `--max-reads`, which a user with small batches can raise. The budget still covers what waits for the caller. Admitting more tails by default would need a limit on assembly inside the client.
+
 The counts are first come, first served. A caller that opens 1,024 streams is not slow, and a refusal names the limit.
 
 ## Releasing what gRPC holds
@@ -52,4 +56,4 @@ Not charged: the objects of the one request that each event loop is parsing. A r
 ## Tests
 
 `SharedLimitsTest` gives each caller a connection. If the newest charge is evicted instead of the largest connection's, as the old queue did, its three tests of isolation fail. They also fail without evictions,
-and a fourth if a cancellation releases the call's count. One test of the conformance suite pauses a process with 300 tails beside a gateway with a heap of 256 MiB.
+and a fourth if a cancellation releases the call's count. One test of the conformance suite pauses a process that has asked for 1,000 tails, once with a small heap and once with little direct memory.

@@ -14,17 +14,17 @@ RULES = """quotas: [{logPrefix: analytics/, maxSpaceShare: 2%}]
 access:
   - {principal: fraud, right: write, logPrefix: fraud/}
 """
-TAIL_COUNT = 300
 
 # Its windows let the gateway fill the socket, after which not even a stream's reset can leave.
-PAUSED_CALLER = f"""
-import sys, grpc
+PAUSED_CALLER = """
+import contextlib, sys, grpc
 from puffinwal import gateway_pb2 as pb
 channel = grpc.insecure_channel(sys.argv[1], [("grpc.http2.lookahead_bytes", 8 << 20)])
 request = pb.ReadRecordsRequest(log_name=sys.argv[2], follow=True).SerializeToString()
-tails = [channel.unary_stream("/puffinwal.v1.Gateway/ReadRecords")(request) for _ in range({TAIL_COUNT})]
+tails = [channel.unary_stream("/puffinwal.v1.Gateway/ReadRecords")(request) for _ in range(1000)]
 for tail in tails:
-    next(tail)
+    with contextlib.suppress(grpc.RpcError):  # The gateway refuses some.
+        next(tail)
 print(flush=True)
 input()
 """
@@ -66,22 +66,25 @@ def find_storage_error(writer):
         return error
 
 
-def test_paused_caller_cannot_exhaust_a_small_heap(cluster, log_name, monkeypatch):
-    """Its tails would receive 600 MiB. The JVM exits when its heap is exhausted."""
-    monkeypatch.setenv("PUFFIN_JAVA_OPTS", "-Xmx256m -XX:TieredStopAtLevel=1")
+@pytest.mark.parametrize("java_options", ["-Xmx256m", "-Xmx2g -XX:MaxDirectMemorySize=128m"])
+def test_paused_caller_cannot_exhaust_the_memory(cluster, log_name, monkeypatch, java_options):
+    """Its tails would receive 2 GB at once. The JVM exits when its heap is exhausted."""
+    monkeypatch.setenv("PUFFIN_JAVA_OPTS", java_options + " -XX:TieredStopAtLevel=1")
     metrics_address = find_free_address()
     with (
-        Gateway(cluster, find_free_address(), "--metrics-listen", metrics_address) as gateway,
+        Gateway(cluster, find_free_address(), "--max-memory=24MiB", "--metrics-listen", metrics_address) as gateway,
         puffinwal.Client(gateway.address) as client,
     ):
         writer = client.open_writer(log_name)
         writer.append_record(b"first")
+        tail = client.open_reader(log_name).tail_records(0)
+        next(tail)
         command = [sys.executable, "-c", PAUSED_CALLER, gateway.address, log_name]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as caller:
             caller.stdout.readline()
-            with pause_processes([caller.pid]), client.open_reader(log_name).tail_records(1) as tail:
-                for sequence in range(1, 4):
-                    assert writer.append_record(bytes(2 << 20), TIMEOUT_SECONDS) == sequence
+            with pause_processes([caller.pid]):
+                for sequence in range(1, 3000, 1000):
+                    assert writer.append_batch([bytes(2000)] * 1000, TIMEOUT_SECONDS) == sequence
                     assert next(tail)[0].sequence == sequence
                 wait_until(lambda: get_metric(metrics_address, "connections") == 1)
             caller.kill()

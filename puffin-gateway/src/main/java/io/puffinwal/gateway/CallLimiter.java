@@ -38,12 +38,14 @@ final class CallLimiter implements ServerInterceptor {
 
   final Budget unaryBudget = new Budget("maxUnaryCallCount", MAX_UNARY_CALL_COUNT);
   final Budget streamBudget;
+  final Budget readBudget;
   final Budget consumerBudget;
 
   private final Set<CallTracker> trackers = ConcurrentHashMap.newKeySet();
 
   CallLimiter(GatewayLimits limits) {
     streamBudget = new Budget("maxStreamCount", limits.maxStreamCount());
+    readBudget = new Budget("maxReadCount", limits.maxReadCount());
     consumerBudget = new Budget("maxConsumerCount", limits.maxConsumerCount());
   }
 
@@ -84,7 +86,11 @@ final class CallLimiter implements ServerInterceptor {
   }
 
   private Budget selectBudget(MethodDescriptor<?, ?> method) {
-    if (method.getFullMethodName().equals(GatewayGrpc.getConsumeMethod().getFullMethodName())) {
+    String name = method.getFullMethodName();
+    if (name.equals(GatewayGrpc.getReadRecordsMethod().getFullMethodName())) {
+      return readBudget;
+    }
+    if (name.equals(GatewayGrpc.getConsumeMethod().getFullMethodName())) {
       return consumerBudget;
     }
     return method.getType() == MethodType.UNARY ? unaryBudget : streamBudget;

@@ -8,6 +8,7 @@ package io.puffinwal.gateway;
 public record GatewayMetrics(
     int connectionCount,
     int streamCount,
+    int readCount,
     int consumerCount,
     int writerCount,
     long memoryBytes,

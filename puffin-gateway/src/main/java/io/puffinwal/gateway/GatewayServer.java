@@ -115,6 +115,7 @@ public final class GatewayServer implements AutoCloseable {
     return new GatewayMetrics(
         connectionBudget.getUsedAmount(),
         limiter.streamBudget.getUsedAmount(),
+        limiter.readBudget.getUsedAmount(),
         limiter.consumerBudget.getUsedAmount(),
         writerBudget.getUsedAmount(),
         memory.getUsedBytes(),
@@ -187,7 +188,7 @@ public final class GatewayServer implements AutoCloseable {
             .decompressorRegistry(
                 DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
             .flowControlWindow(CallTracker.RECEIVE_WINDOW_BYTES)
-            .maxConcurrentCallsPerConnection(2 * CallLimiter.MAX_UNARY_CALL_COUNT)
+            .maxConcurrentCallsPerConnection(4 * CallLimiter.MAX_UNARY_CALL_COUNT)
             .handshakeTimeout(KEEPALIVE_SECONDS, SECONDS)
             .keepAliveTime(KEEPALIVE_SECONDS, SECONDS)
             .keepAliveTimeout(KEEPALIVE_SECONDS, SECONDS)

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 abstract class GatewayFixture {
   static final int MAX_PENDING_APPEND_COUNT = 64;
-  static final GatewayLimits LIMITS = new GatewayLimits(10, 40, 10, 100, 256 << 20);
+  static final GatewayLimits LIMITS = new GatewayLimits(10, 40, 40, 10, 100, 256 << 20);
 
   private final List<ManagedChannel> channels = new ArrayList<>();
 

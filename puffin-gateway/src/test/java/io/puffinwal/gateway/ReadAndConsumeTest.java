@@ -70,7 +70,7 @@ class ReadAndConsumeTest extends GatewayFixture {
   void stalledTailsDelayNobodyAndAreNotBuffered() throws Exception {
     LogWriter writer = appendBatches(40, 100, 10_000);
     List<TestStream<ReadRecordsRequest, LogPage>> tails = new ArrayList<>();
-    for (int index = 0; index < LIMITS.maxStreamCount() - 1; index++) {
+    for (int index = 0; index < LIMITS.maxReadCount() - 1; index++) {
       tails.add(startTail());
       tails.getLast().takeResponse();
     }

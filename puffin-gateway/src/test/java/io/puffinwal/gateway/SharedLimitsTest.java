@@ -35,7 +35,7 @@ class SharedLimitsTest extends GatewayFixture {
 
   @Override
   GatewayLimits getLimits() {
-    return new GatewayLimits(4, 40, 2, 100, 18 * MIB);
+    return new GatewayLimits(4, 40, 40, 2, 100, 18 * MIB);
   }
 
   @Test
@@ -101,7 +101,7 @@ class SharedLimitsTest extends GatewayFixture {
 
     // Eight pages fit. The streams close only because the gateway discards their unsent pages.
     waitUntil(() -> server.getMetrics().evictionCount() == 23);
-    waitUntil(() -> server.getMetrics().streamCount() == 8);
+    waitUntil(() -> server.getMetrics().readCount() == 8);
     assertThat(server.getMetrics().memoryBytes()).isLessThanOrEqualTo(getLimits().maxMemoryBytes());
     long evictionCount = server.getMetrics().evictionCount();
     var laterTail = startTail(createChannel());
@@ -190,7 +190,7 @@ class SharedLimitsTest extends GatewayFixture {
             .startsWith("INVALID_ARGUMENT The request is too large");
       }
     }
-    waitUntil(() -> server.getMetrics().streamCount() + server.getMetrics().memoryBytes() == 0);
+    waitUntil(() -> server.getMetrics().equals(new GatewayMetrics(1, 0, 0, 0, 0, 0, 0)));
   }
 
   /** Returns the code and the description of the call's status. */

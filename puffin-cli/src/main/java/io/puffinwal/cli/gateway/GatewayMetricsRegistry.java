@@ -15,7 +15,8 @@ final class GatewayMetricsRegistry extends PrometheusRegistry {
 
   GatewayMetricsRegistry(GatewayServer server, PuffinClient client) {
     addGauge("connections", "Callers' connections.", () -> server.getMetrics().connectionCount());
-    addGauge("streams", "Streams other than consumers.", () -> server.getMetrics().streamCount());
+    addGauge("streams", "Other streaming calls.", () -> server.getMetrics().streamCount());
+    addGauge("reads", "Replays and tails.", () -> server.getMetrics().readCount());
     addGauge("consumers", "Consumers.", () -> server.getMetrics().consumerCount());
     addGauge("writers", "Writers.", () -> server.getMetrics().writerCount());
     addGauge("memory_bytes", "Held for callers.", () -> server.getMetrics().memoryBytes());

@@ -78,8 +78,15 @@ final class StartCommand implements Callable<Integer> {
   @Option(
       names = "--max-streams",
       paramLabel = "COUNT",
-      description = "Reads, and clients that write. Default: ${DEFAULT-VALUE}.")
+      description = "Clients that write, and listings. Default: ${DEFAULT-VALUE}.")
   private int maxStreamCount = GatewayLimits.DEFAULTS.maxStreamCount();
+
+  @Option(
+      names = "--max-reads",
+      paramLabel = "COUNT",
+      description =
+          "Replays and tails. Default: one per 12 MiB of heap, which suits any batch size.")
+  private int maxReadCount = GatewayLimits.DEFAULTS.maxReadCount();
 
   @Option(
       names = "--max-writers",
@@ -110,6 +117,7 @@ final class StartCommand implements Callable<Integer> {
         new GatewayLimits(
             GatewayLimits.DEFAULTS.maxConnectionCount(),
             maxStreamCount,
+            maxReadCount,
             GatewayLimits.DEFAULTS.maxConsumerCount(),
             maxWriterCount,
             maxMemoryBytes);
