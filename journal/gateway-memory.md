@@ -39,6 +39,9 @@ The measurement above showed that 33 healthy consumers with a backlog would then
 but the Java client first assembles a whole batch, and all tails of a log do that at once. With 1,000 tails and batches of 2 MB, the unchanged gateway exhausted a heap of 256 MiB as well.
 Each read now reserves 3 MiB through `--max-reads`, which a user with small batches can raise. The budget still covers what waits for the caller. Admitting more tails by default would need a limit on assembly inside the client.
 
+The extended test then exhausted the direct memory. The pages of 170 tails reached the event loop together, and it serialized them all before it ran the first eviction.
+A connection now sends one page per round of the loop's tasks, so an eviction takes effect within a few pages. Other connections on that loop wait less, too.
+
 The counts are first come, first served. A caller that opens 1,024 streams is not slow, and a refusal names the limit.
 
 ## Releasing what gRPC holds

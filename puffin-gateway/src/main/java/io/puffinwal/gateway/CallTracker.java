@@ -3,11 +3,8 @@ package io.puffinwal.gateway;
 import io.grpc.Context;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
-import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
-import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -15,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The event loop and the memory of one call of any service. A call runs only on the event loop of
- * its connection, so its state needs no lock. Only {@link #executeTask} is thread-safe.
+ * its connection, so its state needs no lock. Only the methods that queue a task are thread-safe.
  */
 final class CallTracker extends ServerStreamTracer {
   static final int MAX_REQUEST_BYTES = 4 << 20;
@@ -48,7 +45,7 @@ final class CallTracker extends ServerStreamTracer {
     void drainCall(Throwable cause);
   }
 
-  private final ChannelHandlerContext connection = ConnectionAcceptor.getReadingContext();
+  private final CallerConnection connection = CallerConnection.getReadingConnection();
   private final MemoryBudget memory;
   private final MemoryBudget.Account account;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -85,11 +82,15 @@ final class CallTracker extends ServerStreamTracer {
 
   /** Queues {@code task}, which runs even after the call's end. An exception fails the call. */
   void executeTask(Runnable task) {
-    try {
-      connection.executor().execute(() -> runTask(task));
-    } catch (RejectedExecutionException _) {
-      // The gateway has stopped, and its client reports the last outcomes.
-    }
+    connection.executeTask(() -> runTask(task));
+  }
+
+  /**
+   * Like {@link #executeTask}, for a task that may send a page. A burst of them would otherwise all
+   * run before the first eviction has released anything.
+   */
+  void executePacedTask(Runnable task) {
+    connection.executeTask(() -> connection.executePacedTask(() -> runTask(task)));
   }
 
   /** Starts {@code operation}, and passes its result or failure to {@code onEnd} in a task. */
@@ -211,20 +212,15 @@ final class CallTracker extends ServerStreamTracer {
   private void abortCall(Throwable cause) {
     long byteCount = chargedBytes;
     failCall(cause);
-    if (!memory.addResettingBytes(byteCount) && !connection.channel().isWritable()) {
-      var _ = connection.close(); // The peer does not read its socket.
+    if (!memory.addResettingBytes(byteCount) && connection.isSocketFull()) {
+      connection.closeSocket();
     }
     // Each task follows the write that gRPC has queued before it: the status, then the reset.
     executeTask(
         () -> {
           // gRPC resets the stream of a call that has timed out.
           Objects.requireNonNull(context).cancel(new TimeoutException(cause.getMessage()));
-          executeTask(() -> runAfterWrites(() -> memory.addResettingBytes(-byteCount)));
+          executeTask(() -> connection.runAfterWrites(() -> memory.addResettingBytes(-byteCount)));
         });
-  }
-
-  /** Also runs {@code action} if the connection closes first. */
-  private void runAfterWrites(Runnable action) {
-    var _ = connection.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> action.run());
   }
 }

@@ -36,7 +36,7 @@ final class ReadCall extends StreamingCall<LogPage> implements Flow.Subscriber<L
 
   @Override
   public void onNext(List<LogRecord> records) {
-    tracker.executeTask(
+    tracker.executePacedTask(
         () -> {
           isAwaitingPage = false;
           if (!hasEnded()) {
@@ -86,7 +86,7 @@ final class ReadCall extends StreamingCall<LogPage> implements Flow.Subscriber<L
   }
 
   private void endAfterPages(Runnable action) {
-    tracker.executeTask(
+    tracker.executePacedTask(
         () -> {
           endCall = action;
           advanceUnlessEnded();

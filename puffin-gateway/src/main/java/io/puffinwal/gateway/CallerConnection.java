@@ -1,0 +1,89 @@
+package io.puffinwal.gateway;
+
+import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
+
+/**
+ * The first handler of a caller's channel, through which a call reaches the channel that gRPC
+ * hides. Only {@link #executeTask} is thread-safe.
+ */
+final class CallerConnection extends ChannelInboundHandlerAdapter {
+  private static final ThreadLocal<CallerConnection> READING_CONNECTION = new ThreadLocal<>();
+
+  private final Channel channel;
+
+  /** Each read has at most a page and its end in it. The first task is scheduled. */
+  private final Queue<Runnable> pacedTasks = new ArrayDeque<>();
+
+  CallerConnection(Channel channel) {
+    this.channel = channel;
+  }
+
+  /** Returns the connection whose input this thread handles, as it does when a call starts. */
+  static CallerConnection getReadingConnection() {
+    return Objects.requireNonNull(READING_CONNECTION.get());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    READING_CONNECTION.set(this);
+    try {
+      context.fireChannelRead(message);
+    } finally {
+      READING_CONNECTION.remove();
+    }
+  }
+
+  /** Queues {@code task} on the connection's event loop. */
+  void executeTask(Runnable task) {
+    try {
+      channel.eventLoop().execute(task);
+    } catch (RejectedExecutionException _) {
+      // The gateway has stopped, and its client reports the last outcomes.
+    }
+  }
+
+  /** Runs such tasks in order, and the event loop's other tasks between any two of them. */
+  void executePacedTask(Runnable task) {
+    pacedTasks.add(task);
+    if (pacedTasks.size() == 1) {
+      executeTask(this::runPacedTask);
+    }
+  }
+
+  boolean isSocketFull() {
+    return !channel.isWritable();
+  }
+
+  /** Runs {@code action} when the earlier frames are written, or the connection has closed. */
+  void runAfterWrites(Runnable action) {
+    ChannelHandlerContext context = channel.pipeline().context(this);
+    if (context == null) {
+      action.run();
+    } else {
+      var _ = context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> action.run());
+    }
+  }
+
+  /** Bypasses gRPC's handlers, which would wait until they have written their last frame. */
+  void closeSocket() {
+    ChannelHandlerContext context = channel.pipeline().context(this);
+    if (context != null) {
+      var _ = context.close();
+    }
+  }
+
+  private void runPacedTask() {
+    pacedTasks.element().run();
+    pacedTasks.remove();
+    if (!pacedTasks.isEmpty()) {
+      executeTask(this::runPacedTask);
+    }
+  }
+}
