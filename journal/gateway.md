@@ -43,7 +43,7 @@ and a cross-thread wake-up per future. A cancelled poll keeps its future for the
 ## Measurements
 
 The targets are 100,000 records/s of 1 KB through one gateway, at most 1 ms more p99 at 12,000/s, and 12,000 appends/s and 50,000 consumed records/s in one Python process.
-Only the last is shown to be met. These are single runs of `bin/test-gateway --benchmark` on a busy machine, with the cluster, the gateway and Python confined to the same 2 cores at low priority.
+[gateway-speed](gateway-speed.md) supersedes this section. Here only the last was shown to be met. These are single runs of `bin/test-gateway --benchmark` on a busy machine, with the cluster, the gateway and Python confined to the same 2 cores at low priority.
 The latencies therefore show saturation, not the gateway.
 
 | Run | Achieved | p50, p99 | CPU time per record |
@@ -58,18 +58,20 @@ A run at 3,000/s failed in its Java phase, while that machine was overloaded.
 Without gRPC, the Python client needs 15.6 µs per append: 8.3 to submit, 3.0 to build the request and 4.3 for the outcome. That would allow 64,000/s. The other 42 µs have not been profiled.
 The likely cause is grpcio's thread hand-offs for each message, and the generator's sleeps, because a request at this rate carries few appends.
 
+## The review
+
+A second author (a model) reviewed the first version, and a third tested it from outside. They found no wrong outcome. The shared limits are in [gateway-memory](gateway-memory.md). The other findings:
+
+- **Python reordered waiting appends**, in the manual's own `asyncio.gather` example, once they exceeded the window. Each response also woke every waiter, so 30,000 appends took 20 s. Each writer now has a queue, from which its progress accepts them in order.
+- **An infinite timeout raised an error after the append was accepted**, so a caller would have resubmitted it. Arguments are now validated first.
+- A wait in a callback deadlocked all writers, an open asyncio read prevented the interpreter's exit, and one oversized name ended the call of all writers.
+- Malformed requests got UNKNOWN, because gRPC parses before any interceptor runs. Parsing now follows the interceptor.
+- A gateway whose Java client had stopped stayed healthy. It now exits, which a supervisor understands without a health check. The client gained `waitForTermination` for that; polling would have cost a request to the cluster.
+- With cursor queries in the API, the recorded history includes the consumer, so the checker judges it too.
+
 ## What remains
 
-1. Measure the targets on an idle machine, three times each: `bin/test-gateway --benchmark --consume`, and `--rate 100000 --processes 8`. Put the figures in the manual, which states none yet.
-   The added p99 includes Python's delays, and the Java phase has its own record sizes and skew; a Java gRPC generator would isolate the gateway.
-2. Profile those 42 µs and the gateway's CPU time. Candidates: `grpc.aio` or a short linger in Python; in the gateway, one copy of each payload, and the two thread hand-offs per round trip. The asyncio form is unmeasured.
-3. The manual's memory per stalled read and per consumer is computed from the buffer sizes, not measured. These buffers are limited per stream and by `--max-streams`, not by one budget, so many consumers can exhaust a small heap.
-4. The limit on queued appends is shared, so one caller's full log can stop another caller's writer that needs to queue. Stop the largest queue instead.
-5. Health stays SERVING if the Java client closes after an internal error. The gateway has no metrics endpoint, does not reload the `--listen-*` files, and does not drain appends at SIGTERM.
-6. Not exposed: log changes and slot progress, `restartSlot`, `listLogs`, `findSequence`, cursor queries, standbys and owner groups.
-   The checker requires cursor queries with consumer events, so the recorded history has none; the test checks the consumer's order and payloads itself.
-7. Python's waiting appends are not accepted in FIFO order as Java's are, so small appends can starve a large one.
-8. Not tested: Python 3.11, `pip install` with build isolation, a gateway on a TLS cluster, quota errors, and a batch below feature level 6. The package is in no index.
-9. Nobody but the author has checked the promises through the gateway.
-10. Run the whole of `bin/test-gateway` and `bin/test-release` once more. The tests of silent peers and of full storage have run only by themselves, and they add about a minute.
-    The archive was checked by hand, before its pattern for `clients/node` was narrowed.
+- Owner groups and standbys are not exposed. They call the application's code, and would need a protocol of their own.
+- `pip install` with build isolation is untested, because no package index was reachable. The package is in no index either.
+- Python 3.11 and 3.14, and a batch below feature level 6 against nodes of 0.3.1, were checked once and are not in the suite.
+- A consumer of many logs can hold a partial batch of each inside the Java client, which its reservation does not cover. I did not measure that.
