@@ -20,7 +20,7 @@ With two nodes per zone at 74%, one node's failure gives the other 148% of its c
 
 The space permits 84 / 148, or 57%, of the offered appends while the second zone is down. The system averages 57%.
 
-The space check lost (COMMIT has it). Writers leave a partition that lacks a voter, and every other partition has the same substitute.
+The space check lost (bb056e83 has it). Writers leave a partition that lacks a voter, and every other partition has the same substitute.
 
 ## Not built
 

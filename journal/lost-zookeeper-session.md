@@ -41,6 +41,8 @@ A handle that has never connected is kept. It has no stale state, and replacing 
 
 ## Tests
 
+With the fix, two clusters passed all 499 pause cycles, without the busy loops. In 235 of those, two nodes and up to three ZooKeeper servers paused together. The slowest recovery took 15 s.
+
 With Curator behind the same interface, three tests of `ZooKeeperSessionTest` fail: the late event, the lost event, and, in two of three runs, 2,000 injected expiries.
 
 *Wrong guess:* the last test first timed out with the fix too, and I suspected an injection into a handle that was still connecting. Its log showed that every session had connected.
