@@ -12,6 +12,7 @@ import io.puffinwal.protocol.message.ListSegmentStates;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,14 @@ import org.jspecify.annotations.Nullable;
  * Any other log needs a query of its own. Not thread-safe.
  */
 final class ProgressRound {
+  /**
+   * The listings take about this many round trips. Together they would be a burst on all voters, as
+   * would the reads that follow them (journal/reader-bursts.md).
+   */
+  private static final int LISTING_STEP_COUNT = 16;
+
+  private static final int MIN_PENDING_LISTING_COUNT = 4;
+
   private final ConsumerContext context;
   private final ClusterView cluster;
   private final Scope scope;
@@ -86,11 +95,23 @@ final class ProgressRound {
             .distinct()
             .toList();
     var countdown = new Countdown(partitions.size(), this::finishListing);
-    for (int partition : partitions) {
+    Iterator<Integer> remaining = partitions.iterator();
+    int pendingCount = Math.max(MIN_PENDING_LISTING_COUNT, partitions.size() / LISTING_STEP_COUNT);
+    for (int count = 0; count < pendingCount; count++) {
+      listNextPartition(remaining, countdown);
+    }
+  }
+
+  private void listNextPartition(Iterator<Integer> partitions, Countdown countdown) {
+    if (partitions.hasNext()) {
+      Runnable onListed =
+          () -> {
+            listNextPartition(partitions, countdown);
+            countdown.finishStep();
+          };
       context
           .reads()
-          .listPositions(
-              scope, partition, getPrefix(), this::handlePosition, countdown::finishStep);
+          .listPositions(scope, partitions.next(), getPrefix(), this::handlePosition, onListed);
     }
   }
 
