@@ -81,7 +81,7 @@ final class ConsumerHandle
     info = new ConsumerInfo(consumer.name().name(), consumer.name().logPrefix());
     consumerId = consumer.getId();
     registration = new RegistrationCheck(cluster, scope, consumer);
-    cursors = new CursorWriter(cluster, scope, consumer);
+    cursors = new CursorWriter(cluster, scope, consumer, options.hasPeriodicDelivery());
     ClientSettings settings = cluster.getSettings();
     long bufferBytes =
         Math.min(settings.totalReadAheadBytes(), READ_AHEAD_MULTIPLIER * settings.readAheadBytes());
