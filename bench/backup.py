@@ -4,8 +4,6 @@ The records are random bytes, which do not compress. An idle consumer holds all 
 first copy and the restore include the truncated ones.
 """
 
-import contextlib
-import os
 import re
 import signal
 import subprocess
@@ -13,10 +11,9 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Iterator
 from pathlib import Path
 
-from local_cluster import Cluster, create_parser, require_success, start_cluster, wait_until
+from local_cluster import Cluster, create_parser, require_success, split_cpus, start_cluster, use_cpus, wait_until
 
 WRITER_SOURCE = "CatchUpConsumer.java"
 RECORD_BYTES = 1000
@@ -67,17 +64,6 @@ def measure_catch_up(instance: subprocess.Popen, port: int) -> None:
         f" cores={(read_cpu_seconds(instance) - start_cpu) / seconds:.1f}",
         flush=True,
     )
-
-
-@contextlib.contextmanager
-def use_cpus(cpus: set[int]) -> Iterator[None]:
-    """The processes that start inside the block inherit cpus. An empty set changes nothing."""
-    previous_cpus = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cpus or previous_cpus)
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, previous_cpus)
 
 
 def write_backup(cluster: Cluster, options, store: str) -> None:
@@ -147,15 +133,12 @@ def run_measurement(arguments: list[str]) -> None:
     add_flag("--no-idle-consumer", action="store_true", help="lets the nodes release truncated records")
     add_flag("--skip-restore", action="store_true")
     options = parser.parse_args(arguments)
-    cpus = sorted(os.sched_getaffinity(0))
-    if not 0 <= options.instance_cores < len(cpus):
-        parser.error(f"--instance-cores must be from 0 to {len(cpus) - 1}")
-    options.instance_cpus = set(cpus[len(cpus) - options.instance_cores :])
+    cluster_cpus, options.instance_cpus = split_cpus(options.instance_cores)
     flags = ["--node-capacity", options.node_capacity]
     flags += ["--zone-rtt", options.zone_rtt] if options.zone_rtt else []
     with tempfile.TemporaryDirectory(prefix="puffin-backup.") as directory:
         store = options.store or f"file://{directory}"
-        with use_cpus(set(cpus) - options.instance_cpus), start_cluster(options, *flags) as cluster:
+        with use_cpus(cluster_cpus), start_cluster(options, *flags) as cluster:
             cluster.environment["PUFFIN_ZONE"] = "a"
             write_backup(cluster, options, store)
         if options.plain_consumer or options.skip_restore:

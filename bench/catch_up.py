@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from local_cluster import Cluster, create_parser, require_success, start_cluster
+from local_cluster import Cluster, create_parser, require_success, split_cpus, start_cluster, use_cpus
 
 SOURCE = "CatchUpConsumer.java"
 
@@ -29,8 +29,10 @@ def run_measurement(arguments: list[str]) -> None:
     add_flag("--node-capacity", default="12GiB", help="default: %(default)s")
     add_flag("--group", action="store_true", help="run the consumer as the one instance of a group")
     add_flag("--consumer-option", action="append", default=[], help="a JVM option of the consumer")
+    add_flag("--consumer-cores", type=int, default=0, help="reserves cores for the consumer; default: none")
     options = parser.parse_args(arguments)
-    with start_cluster(options, "--node-capacity", options.node_capacity) as cluster:
+    cluster_cpus, consumer_cpus = split_cpus(options.consumer_cores)
+    with use_cpus(cluster_cpus), start_cluster(options, "--node-capacity", options.node_capacity) as cluster:
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
         load = [options.logs, options.rate, options.skew]
         writer = cluster.start_client(SOURCE, "write", *load, "hold", **pipes)
@@ -45,9 +47,10 @@ def run_measurement(arguments: list[str]) -> None:
             end_phase(phase)
         mode = "group" if options.group else "single"
         start_bytes = read_disk_bytes(cluster)
-        reader = cluster.start_client(
-            SOURCE, "read", options.logs, mode, jvm_options=options.consumer_option, **pipes
-        )
+        with use_cpus(consumer_cpus):
+            reader = cluster.start_client(
+                SOURCE, "read", options.logs, mode, jvm_options=options.consumer_option, **pipes
+            )
         reader.stdout.readline()
         end_phase("consumer start")
         print(reader.stdout.readline(), end="", flush=True)

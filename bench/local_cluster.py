@@ -158,6 +158,26 @@ def start_cluster(
             cluster.run_command("local", "stop", "--directory", directory)
 
 
+def split_cpus(reserved_count: int) -> tuple[set[int], set[int]]:
+    """Returns this process's CPUs without the last reserved_count, and those."""
+    cpus = sorted(os.sched_getaffinity(0))
+    if not 0 <= reserved_count < len(cpus):
+        raise SystemExit(f"error: the reserved cores must be from 0 to {len(cpus) - 1}: count={reserved_count}")
+    index = len(cpus) - reserved_count
+    return set(cpus[:index]), set(cpus[index:])
+
+
+@contextlib.contextmanager
+def use_cpus(cpus: set[int]) -> Iterator[None]:
+    """The processes that start inside the block inherit cpus. An empty set changes nothing."""
+    previous_cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cpus or previous_cpus)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous_cpus)
+
+
 def require_success(process: subprocess.Popen) -> None:
     if process.wait() != 0:
         raise subprocess.CalledProcessError(process.returncode, process.args)
