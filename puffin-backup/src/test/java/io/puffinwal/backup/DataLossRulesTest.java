@@ -17,6 +17,7 @@ import io.puffinwal.backup.upload.ShardUploader;
 import io.puffinwal.backup.upload.StaleUploadException;
 import io.puffinwal.client.LogChange;
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.SlotProgress;
 import io.puffinwal.restore.SourceLog;
 import java.io.IOException;
 import java.time.Instant;
@@ -111,6 +112,28 @@ class DataLossRulesTest extends ShardFixture {
     assertThatThrownBy(() -> uploader.uploadEvents(List.of(creation)))
         .isInstanceOf(DiscontinuityException.class)
         .hasMessageContaining("log=ledger/lost sequences=[0,3)");
+  }
+
+  @Test
+  void logThatWasCreatedAgainExistsFromThePreviousProgressOn() throws Exception {
+    int slot = shard.index();
+    uploadRecords(uploader, 0, 1);
+    uploader.uploadEvents(
+        List.of(
+            new LogChange(LogChange.Kind.DELETED, LOG_NAME, 1, 0, 1, 1, 20_000),
+            new SlotProgress(slot, 30_000)));
+    uploader.uploadEvents(
+        List.of(
+            new LogChange(LogChange.Kind.CREATED, LOG_NAME, 2, 0, 1, 1, 90_000),
+            new SlotProgress(slot, 90_000)));
+    List<ShardReader> shards = List.of(new ShardReader(shard, new ManifestCache()));
+
+    assertThat(RestorePlanner.planRestore(shards, Instant.ofEpochMilli(29_999), "").listLogs())
+        .extracting(SourceLog::isDeleted)
+        .containsExactly(true);
+    assertThat(RestorePlanner.planRestore(shards, Instant.ofEpochMilli(30_000), "").listLogs())
+        .extracting(SourceLog::isDeleted)
+        .containsExactly(false);
   }
 
   @Test

@@ -111,6 +111,18 @@ final class UploadBuilder {
       return;
     }
     boolean isDeleted = change.kind() == LogChange.Kind.DELETED;
+    if (last.isDeleted() && !isDeleted) {
+      log.addVersion(
+          new LogVersion(
+              number,
+              Math.max(last.timeMillis(), getCreationMillis()),
+              /* isDeleted= */ false,
+              change.epoch(),
+              change.tokenOffset(),
+              last.firstSequence(),
+              last.truncationPoint(),
+              last.cursors()));
+    }
     // The last term keeps a log with future timestamps from being truncated beyond its end.
     long timeMillis =
         Math.max(
@@ -239,14 +251,20 @@ final class UploadBuilder {
         });
   }
 
-  /** The log was created after the chain's last progress, so a restore to any later time has it. */
+  /**
+   * A new log was created after the chain's last progress, so a restore to any later time has it.
+   */
+  private long getCreationMillis() {
+    return isFirstCopy() ? 0 : chain.summary().watermarkMillis() + MAX_CLOCK_ERROR_MILLIS;
+  }
+
   private PendingLog createLog(LogChange change) {
     // The stream starts above the truncation point only at a cursor, which is a gap in a new log.
     long sequence = isFirstCopy() ? change.nextSequence() : change.truncationPoint();
     var version =
         new LogVersion(
             number,
-            isFirstCopy() ? 0 : chain.summary().watermarkMillis() + MAX_CLOCK_ERROR_MILLIS,
+            getCreationMillis(),
             change.kind() == LogChange.Kind.DELETED,
             change.epoch(),
             change.tokenOffset(),
