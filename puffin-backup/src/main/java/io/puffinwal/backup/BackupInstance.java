@@ -109,9 +109,6 @@ public final class BackupInstance implements AutoCloseable {
             .withLogChanges(settings.interval())
             .withPeriodicDelivery()
             .withCapExemption();
-    if (Boolean.getBoolean("backupPushes")) {
-      options = ConsumerOptions.DEFAULT.withLogChanges(settings.interval()).withCapExemption();
-    }
     ConsumerGroup logs =
         ConsumerGroup.createBuilder(
                 client, TimelineOpener.getLogConsumerName(timeline), timeline.logPrefix())

@@ -84,45 +84,12 @@ final class ReadBatcher {
     if (read.getCost().diskRequestCount() > 0) {
       requests.add(request);
       requestThread();
-    } else if (BATCHES_MEMORY_READS && group == SchedulingGroup.BULK) {
-      memoryRequests.add(request);
-      if (memoryRequests.size() == 1) {
-        requestMemoryThread();
-      }
     } else if (read.getCost().responseBytes() > MAX_INLINE_BYTES) {
       tasks.acquireMemoryThread(permit -> startMemoryRead(request, permit));
     } else {
       RecordRead.performReads(List.of(read), reader);
       deliverRecords(request, read);
     }
-  }
-
-  private static final boolean BATCHES_MEMORY_READS = Boolean.getBoolean("batchMemoryReads");
-  private final ArrayDeque<Request> memoryRequests = new ArrayDeque<>();
-
-  private void requestMemoryThread() {
-    context.loop().executeInGroup(group, () -> tasks.acquireMemoryThread(this::startMemoryBatch));
-  }
-
-  private void startMemoryBatch(AsyncSemaphore.Permit permit) {
-    List<Request> batch = new ArrayList<>();
-    List<RecordRead> reads = new ArrayList<>();
-    for (long costBytes = 0; !memoryRequests.isEmpty() && costBytes < BATCH_COST_BYTES; ) {
-      Request request = memoryRequests.remove();
-      RecordRead read = createRead(request);
-      if (read.getCost().diskRequestCount() > 0) {
-        requests.add(request);
-      } else {
-        costBytes += read.getCost().responseBytes() + REQUEST_COST_BYTES;
-        batch.add(request);
-        reads.add(read);
-      }
-    }
-    if (!memoryRequests.isEmpty()) {
-      requestMemoryThread();
-    }
-    runBatch(batch, reads, permit::release);
-    requestThread();
   }
 
   private void startMemoryRead(Request request, AsyncSemaphore.Permit permit) {

@@ -96,7 +96,7 @@ final class ProgressRound {
             .toList();
     var countdown = new Countdown(partitions.size(), this::finishListing);
     Iterator<Integer> remaining = partitions.iterator();
-    int pendingCount = Boolean.getBoolean("burstListings") ? partitions.size() : Math.max(MIN_PENDING_LISTING_COUNT, partitions.size() / LISTING_STEP_COUNT);
+    int pendingCount = Math.max(MIN_PENDING_LISTING_COUNT, partitions.size() / LISTING_STEP_COUNT);
     for (int count = 0; count < pendingCount; count++) {
       listNextPartition(remaining, countdown);
     }
