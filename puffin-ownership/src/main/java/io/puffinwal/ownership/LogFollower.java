@@ -40,6 +40,7 @@ final class LogFollower<S extends LogState> {
   private @Nullable Consumer<LogReplica<S>> onReplayed;
   private @Nullable Runnable onCaughtUp;
   private long catchUpSequence;
+  private long readBytes;
 
   LogFollower(LogHost<S> host, String logName, TaskScope parent, Consumer<Throwable> onFailure) {
     this.host = host;
@@ -91,9 +92,15 @@ final class LogFollower<S extends LogState> {
     advance();
   }
 
-  /** Returns the size of the snapshot and of the records from which the replica was built. */
-  long countReadBytes() {
-    return replica == null ? 0 : replica.getSnapshotBytes() + replica.getAppliedBytes();
+  /** Keeps the replica, and reads no records until the next {@link #catchUp} or replay. */
+  void suspendTail() {
+    cancelStream();
+    readBytes = 0;
+  }
+
+  /** Returns the size of the snapshots and records that were read since {@link #suspendTail}. */
+  long getReadBytes() {
+    return readBytes;
   }
 
   /** Stops reading. Thread-safe. */
@@ -205,6 +212,7 @@ final class LogFollower<S extends LogState> {
                 host.settings.stateFactory().apply(logName), "stateFactory returned null"));
     replica = created;
     snapshot.ifPresent(created::loadSnapshot);
+    readBytes += created.getSnapshotBytes();
     advance();
   }
 
@@ -212,7 +220,10 @@ final class LogFollower<S extends LogState> {
     if (writer != null) {
       host.replayedPageCount.increment();
     }
-    requireNonNull(replica).applyPage(page);
+    LogReplica<S> current = requireNonNull(replica);
+    long appliedBytes = current.getAppliedBytes();
+    current.applyPage(page);
+    readBytes += current.getAppliedBytes() - appliedBytes;
     advance();
   }
 

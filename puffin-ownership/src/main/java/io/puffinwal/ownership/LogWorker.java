@@ -51,6 +51,11 @@ final class LogWorker<S extends LogState> implements Worker {
 
   @Override
   public void startStandby() {
+    CompletableFuture<Boolean> previousTask = standbyTask;
+    if (previousTask != null && !previousTask.isDone()) {
+      return;
+    }
+    scope.execute(follower::suspendTail);
     standbyTask =
         host.standbyPacer.submitBuild(
             () -> scope.execute(() -> follower.catchUp(this::handleStandbyBuilt)));
@@ -193,7 +198,7 @@ final class LogWorker<S extends LogState> implements Worker {
   }
 
   private void handleStandbyBuilt() {
-    host.standbyPacer.finishBuild(requireNonNull(standbyTask), follower.countReadBytes());
+    host.standbyPacer.finishBuild(requireNonNull(standbyTask), follower.getReadBytes());
   }
 
   private void finishStandbyTask() {

@@ -64,6 +64,7 @@ final class CheckedState implements LogState {
     member.injectFailure(StateMethod.APPLY_RECORD, logName);
     phase = phase == Phase.NEW ? Phase.FOLLOWING : phase;
     endSequence++;
+    member.appliedBytes += payload.length;
     isInsideBatch = ByteBuffer.wrap(payload).getInt(Long.BYTES) > 0;
     digest = GroupOracle.extendDigest(digest, requestId);
   }

@@ -78,16 +78,7 @@ class GroupFailoverTest extends GroupScenario {
   void newStandbysReadAtALimitedRate() {
     simulation.configuration = builder -> builder.setSnapshotIntervalBytes(64 << 20);
     simulation.startGroup(3, LOG_NAMES);
-    simulation.workload.stop();
-    for (SimulatedMember owner : simulation.listMembers()) {
-      for (String logName : owner.listServedLogs()) {
-        simulation.workload.payloadBytes = 100_000;
-        long endSequence = simulation.getRange(logName).endSequenceExclusive() + 20;
-        while (simulation.waitForValue(simulation.workload.sendRequest(owner, logName, true))
-            < endSequence) {}
-      }
-    }
-    simulation.workload.payloadBytes = 100;
+    appendTwoMegabytesPerLog();
     SimulatedMember victim = getOrdinaryMember();
     String logName = victim.listServedLogs().getFirst();
 
@@ -101,6 +92,39 @@ class GroupFailoverTest extends GroupScenario {
 
     // Each survivor needs about eight standbys of 2 MB, and starts four of them at once.
     assertThat(buildDuration).isBetween(Duration.ofMillis(450), Duration.ofSeconds(2));
+  }
+
+  @RepeatedTest(1)
+  void standbysOfAResumedMemberCatchUpAtALimitedRate() {
+    simulation.configuration = builder -> builder.setSnapshotIntervalBytes(64 << 20);
+    simulation.startGroup(3, LOG_NAMES);
+    SimulatedMember victim = getOrdinaryMember();
+    victim.process.pause();
+    simulation.runMillis(10_000);
+    appendTwoMegabytesPerLog();
+    // On real machines, the table with its eviction waits behind the standbys' reads.
+    Runnable heal = dropReads(victim, logName -> logName.endsWith("/assignments"));
+    long initialBytes = victim.appliedBytes;
+
+    victim.process.resume();
+    simulation.waitUntil(() -> victim.appliedBytes > initialBytes + 1_000_000);
+
+    // It has about eight standbys, and starts four of them at once.
+    assertThat(simulation.measureUntil(() -> victim.appliedBytes > initialBytes + 12_000_000))
+        .isBetween(Duration.ofMillis(450), Duration.ofSeconds(2));
+    heal.run();
+  }
+
+  private void appendTwoMegabytesPerLog() {
+    simulation.workload.stop();
+    simulation.workload.payloadBytes = 100_000;
+    for (String logName : LOG_NAMES) {
+      SimulatedMember owner = simulation.getMember(simulation.getOwnerName(logName));
+      long endSequence = simulation.getRange(logName).endSequenceExclusive() + 20;
+      while (simulation.waitForValue(simulation.workload.sendRequest(owner, logName, true))
+          < endSequence) {}
+    }
+    simulation.workload.payloadBytes = 100;
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -135,6 +159,17 @@ class GroupFailoverTest extends GroupScenario {
             .filter(member -> member != victim && member != coordinator)
             .findFirst()
             .orElseThrow();
+    Runnable heal = dropReads(victim, isUnreadable);
+    simulation.runMillis(3000);
+
+    killed.kill();
+
+    assertThat(measureUntilServed()).isLessThan(Duration.ofSeconds(30));
+    heal.run();
+  }
+
+  /** Keeps the selected logs from {@code victim} until the returned task runs. */
+  private Runnable dropReads(SimulatedMember victim, Predicate<String> isUnreadable) {
     SimulatedNetwork network = simulation.cluster.getNetwork();
     Runnable heal =
         network.addDropFilter(
@@ -145,12 +180,7 @@ class GroupFailoverTest extends GroupScenario {
                     && isUnreadable.test(
                         ((QuorumLogRequest) delivery.message()).id().name().toString()));
     network.resetConnections(connection -> connection.getProcess() == victim.process);
-    simulation.runMillis(3000);
-
-    killed.kill();
-
-    assertThat(measureUntilServed()).isLessThan(Duration.ofSeconds(30));
-    heal.run();
+    return heal;
   }
 
   @RepeatedTest(SEED_COUNT)

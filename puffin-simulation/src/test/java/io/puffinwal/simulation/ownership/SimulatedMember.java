@@ -26,6 +26,7 @@ final class SimulatedMember {
 
   int openStateCount;
   int loadedSnapshotCount;
+  long appliedBytes;
   boolean isLeaving;
   private final List<Runnable> blockedTasks = new ArrayList<>();
   private int tasksToBlockCount;

@@ -23,6 +23,9 @@ final class HeartbeatWriter {
     /** Reports a committed periodic heartbeat; see {@link SilenceDetector#handleTick}. */
     void handleTick(GracePhase gracePhase);
 
+    /** Reports that no heartbeat has committed for the failure timeout, once per stall. */
+    void handleStall();
+
     /** Reports that the first open has failed, or that the client is closed. */
     void handleFatalFailure(Throwable cause);
   }
@@ -40,6 +43,7 @@ final class HeartbeatWriter {
   private @Nullable Session session;
   private boolean hasOpened;
   private long lastTickNanos;
+  private boolean isStalled;
 
   /** After an outage, the others get as long again to reconnect, up to a limit. */
   private long graceNanos;
@@ -86,6 +90,13 @@ final class HeartbeatWriter {
     scope.close();
     if (session != null) {
       session.writer.close();
+    }
+  }
+
+  private void checkStall() {
+    if (!isStalled && scope.getNanoTime() - lastTickNanos > context.self().failureTimeoutNanos()) {
+      isStalled = true;
+      listener.handleStall();
     }
   }
 
@@ -192,6 +203,7 @@ final class HeartbeatWriter {
     }
 
     private void sendPeriodic() {
+      checkStall();
       if (!isPeriodicPending) {
         isPeriodicPending = true;
         sendHeartbeat(listener.createHeartbeat(), this::handlePeriodicCommit);
@@ -208,10 +220,12 @@ final class HeartbeatWriter {
       if (retainedStart - writer.getStartSequence() >= RETAINED_RECORD_COUNT) {
         truncateLog(retainedStart);
       }
+      checkStall();
       long gapNanos = scope.getNanoTime() - lastTickNanos;
       lastTickNanos += gapNanos;
       graceNanos = Math.max(0, graceNanos - context.getHeartbeatIntervalNanos());
-      if (gapNanos > context.self().failureTimeoutNanos()) {
+      if (isStalled) {
+        isStalled = false;
         graceNanos = Math.max(graceNanos, Math.min(gapNanos, MAX_GRACE_NANOS));
         listener.handleTick(GracePhase.STARTED);
       } else {

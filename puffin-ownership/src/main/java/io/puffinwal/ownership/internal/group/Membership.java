@@ -157,6 +157,11 @@ public final class Membership implements HeartbeatWriter.Listener {
   }
 
   @Override
+  public void handleStall() {
+    workers.restartStandbys();
+  }
+
+  @Override
   public void handleFatalFailure(Throwable cause) {
     stop(cause);
   }

@@ -2,7 +2,7 @@ package io.puffinwal.ownership.internal.group;
 
 /**
  * What a member does with one item, for at most one ownership. The group calls it on its loop, so
- * no method may block. The calls are {@code startStandby? catchUp* (acquire release?)? close}.
+ * no method may block. The calls are {@code (startStandby | catchUp)* (acquire release?)? close}.
  */
 public interface Worker {
   /** Creates the worker of an item. */
@@ -28,7 +28,10 @@ public interface Worker {
     void handleFailure(Throwable cause);
   }
 
-  /** Prepares, at low priority, to take over after a failure. */
+  /**
+   * Prepares, at low priority, to take over after a failure. A further call means that the standby
+   * may have fallen behind.
+   */
   void startStandby();
 
   /** Prepares to take over at once. */

@@ -122,6 +122,15 @@ final class WorkerSet {
     }
   }
 
+  /** Keeps the standbys from all catching up at once, after this member was paused or cut off. */
+  void restartStandbys() {
+    for (Item item : itemByIndex.values()) {
+      if (item.phase == Phase.STANDBY) {
+        item.getWorker().startStandby();
+      }
+    }
+  }
+
   /** Returns the owners of the units that are moving to this member. */
   List<MemberInfo> listDonors() {
     return unsettledItems.stream()
