@@ -29,7 +29,15 @@ A rebalancing also prefers logs whose standby is outside the receiver's zone, an
 
 A leaving member gave its logs to their standbys, from which the balancer moved them to its replacement. They now go to the least loaded member if the standby already has its share.
 
-## What these changes gain
+## A returning zone
+
+With the pacing, one run on the nine machines had 17 ms in the loss's first second, and 38 ms in its worst 10 s, against a probe of 23. But the two seconds after the zone's return had 279 and 169 ms, and only 30 and 16 ms without a group.
+The resumed members learned of their eviction after 1.0 to 1.7 s, which matches. Until then each had 400 tails that were 20 s behind, about 2 GB in all, and only a standby's first build was paced.
+
+A member whose heartbeats stall for its failure timeout now stops its standbys' tails, keeps their states, and queues them like new ones. After a pause, that timer fires before the client has reconnected.
+Closing the standbys would be simpler, but an outage of the whole cluster would then discard them all. The run's one failed operation was a truncation that timed out during its owner's pause.
+
+## What the first changes gain
 
 They were measured together, on the VM. The pacing acts during the loss, the gradual rebalancing after the return, and the choice of the successor in the deploy. Cells list single runs, in ms.
 
