@@ -42,7 +42,7 @@ The third point is the least obvious, so it was checked. `MembershipModel` alrea
 
 | Variant | Result |
 |---|---|
-| The rule | No violation in 10,000 seeds for each of five cluster shapes |
+| The rule | No violation in 10,000 seeds for each of five cluster shapes, or in 500,000 for each of the two with three zones and spare nodes |
 | Without the vacancies | Violations at seeds 37 and 11 |
 | Without the equal joins | Violations at seeds 25 and 1. The simulator's oracle also fails `replacedVoterFormsNoQuorumWithAVoterThatKnowsOfItsSubstitute` |
 | Without the equal member ids | No violation in 20,000 seeds. The condition stays, because the argument above uses it for rebuilds, which the model lacks |

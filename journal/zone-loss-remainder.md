@@ -1,3 +1,5 @@
+Superseded in part by [zone-loss-first-second](zone-loss-first-second.md): the target of 15 ms is met, and the collectors and the sliced responses were compared.
+
 # What is left of a zone loss's spike after the control plane
 
 Topic: measurements. Date: 2027-01-10. Result: The target of 15 ms is not met: the median is 16.2 in one series and 17.9 in another. The rest is the takeover's first half second and the commits' wait for the new state. G1 stays.
