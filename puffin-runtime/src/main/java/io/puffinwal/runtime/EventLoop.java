@@ -46,7 +46,7 @@ public interface EventLoop extends Executor {
         group,
         () -> {
           for (int count = 1; step.getAsBoolean(); count++) {
-            if (count % TaskScheduler.STEPS_PER_YIELD_CHECK == 0 && Tuning.UNSLICED_SCANS.getNanos() == 0 && shouldYield()) {
+            if (count % TaskScheduler.STEPS_PER_YIELD_CHECK == 0 && shouldYield()) {
               runInSlices(group, step, onComplete);
               return;
             }

@@ -157,12 +157,11 @@ public final class JournalWriter {
       delayTimer = loop.schedule(nextCommitNanos - nowNanos, this::endDelay);
     } else {
       long intervalNanos = (writeCount - committedWriteCount) * INTERVAL_PER_WRITE_NANOS;
-      intervalNanos = intervalNanos < io.puffinwal.runtime.Tuning.MIN_COMMIT_INTERVAL.getNanos() ? 0 : intervalNanos;
       // Unread frames cannot fill a batch, so the time that they take is predicted.
       long fillNanos =
           (long) ((double) (nowNanos - lastCommitStartNanos) * FULL_BATCH_BYTES / batchBytes);
       nextCommitNanos =
-          nowNanos + Math.clamp(Math.min(intervalNanos, fillNanos), 0, io.puffinwal.runtime.Tuning.MAX_COMMIT_INTERVAL.getNanos(MAX_INTERVAL_NANOS));
+          nowNanos + Math.clamp(Math.min(intervalNanos, fillNanos), 0, MAX_INTERVAL_NANOS);
       committedWriteCount = writeCount;
       loop.deferSocketReads(nextCommitNanos);
       writeBatch(nowNanos);

@@ -150,7 +150,7 @@ final class GeneratorThread implements Runnable {
       // Arrivals share a wake-up, which costs more CPU than a record. Their latency includes the
       // resulting delay.
       long arrivalNanos =
-          Math.max(arrivals.getNextNanos(), nowNanos + io.puffinwal.runtime.Tuning.SCHEDULER_INTERVAL.getNanos(thread.workload.schedulerInterval.toNanos()));
+          Math.max(arrivals.getNextNanos(), nowNanos + thread.workload.schedulerInterval.toNanos());
       long wakeNanos =
           Math.min(
               Math.min(arrivalNanos, thread.loop.getNextTimerNanos()), nowNanos + MAX_SLEEP_NANOS);

@@ -156,9 +156,6 @@ final class FlushTrigger {
   private long computeDelayNanos() {
     long spacingNanos = meanRoundTripNanos.getAsLong() / FLUSHES_PER_ROUND_TRIP;
     long deadlineNanos = Math.max(MIN_DEADLINE_NANOS, Math.min(MAX_DEADLINE_NANOS, spacingNanos));
-    if (io.puffinwal.runtime.Tuning.FLUSH_INTERVAL.getNanos() > 0 && (isRequested || inFlightRecordCount > 0)) {
-      return io.puffinwal.runtime.Tuning.FLUSH_INTERVAL.getNanos();
-    }
     if (openLoop.isOpenLoop() && (isRequested || inFlightRecordCount > 0)) {
       return Math.min(MAX_DEADLINE_NANOS, (long) (OPEN_LOOP_DEADLINE_FACTOR * deadlineNanos));
     }
