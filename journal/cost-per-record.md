@@ -1,3 +1,5 @@
+Superseded in part by [steady-tail-beside-bookkeeper](steady-tail-beside-bookkeeper.md), which has the comparison with BookKeeper.
+
 # The cost of a record with eight writers, and its floor
 
 Topic: measurements. Date: 2027-01-10. Result: Warm processes use about 40 us per record, against BookKeeper's 126 to 151 and a floor of about 20. Half of BookKeeper's best p99 is below a bare prototype's, and is missed.
