@@ -42,6 +42,10 @@ Each read now reserves 3 MiB through `--max-reads`, which a user with small batc
 The extended test then exhausted the direct memory. The pages of 170 tails reached the event loop together, and it serialized them all before it ran the first eviction.
 A connection now sends one page per round of the loop's tasks, so an eviction takes effect within a few pages. Other connections on that loop wait less, too.
 
+**The same assembly broke a consumer's own limit**, in Java too. Its buffer saw a batch only when that was complete, so it admitted the first push of every log. In a simulation, a consumer that did not poll fetched 10 MB from 100 logs,
+with a buffer of 256 KiB. A stream that has received part of a batch now reserves the largest batch when pushes are admitted, and may always complete it. The reservation does not delay turns, which the stream may need itself.
+Dropping every push that ends inside a batch would have been simpler, but would move busy logs with small batches into the slower backlog.
+
 The counts are first come, first served. A caller that opens 1,024 streams is not slow, and a refusal names the limit.
 
 ## Releasing what gRPC holds

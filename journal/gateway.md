@@ -74,4 +74,4 @@ A second author (a model) reviewed the first version, and a third tested it from
 - Owner groups and standbys are not exposed. They call the application's code, and would need a protocol of their own.
 - `pip install` with build isolation is untested, because no package index was reachable. The package is in no index either.
 - Python 3.11 and 3.14, and a batch below feature level 6 against nodes of 0.3.1, were checked once and are not in the suite.
-- A consumer of many logs can hold a partial batch of each inside the Java client, which its reservation does not cover. I did not measure that.
+- A consumer that polls a backlog keeps the part of a batch at which each log's last page ended. That is less than a page per log, but outside its buffer's limit. I did not measure it.

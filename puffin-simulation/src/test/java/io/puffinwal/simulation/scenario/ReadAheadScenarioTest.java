@@ -2,13 +2,17 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.client.LogConsumer;
+import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.function.UnaryOperator;
@@ -95,6 +99,34 @@ class ReadAheadScenarioTest extends DirectClientScenario {
     runMillis(1_000);
 
     assertThat(client.getMetrics().readRecordCount()).isBetween(1L, (1L << 20) / RECORD_BYTES + 1);
+  }
+
+  @RepeatedTest(1)
+  void partialBatchesCountTowardsTheBufferOfAConsumer() {
+    int readAheadBytes = 16 << 10;
+    PuffinClient client = startReader(builder -> builder.setReadAheadBytes(readAheadBytes));
+    PuffinClient owner = connectClient();
+    List<LogWriter> writers =
+        IntStream.range(0, 100)
+            .mapToObj(log -> waitForResult(owner.openWriter("big/" + log)))
+            .toList();
+    LogConsumer consumer = waitForResult(client.openConsumer("stalled", "big/"));
+    runMillis(5_000);
+
+    writers.stream()
+        .map(each -> each.appendBatch(Collections.nCopies(100, new byte[1000])))
+        .toList()
+        .forEach(this::waitForResult);
+    runMillis(5_000);
+
+    // The buffer has 16 times the read-ahead, and pages in flight can double that.
+    assertThat(client.getMetrics().readRecordCount() * 1000).isLessThan(2L * 16 * readAheadBytes);
+    int recordCount = 0;
+    while (recordCount < 100 * 100) {
+      List<LogPage> pages = waitForResult(consumer.pollPages(Duration.ofSeconds(5)));
+      assertThat(pages).isNotEmpty().allMatch(page -> page.records().size() == 100);
+      recordCount += 100 * pages.size();
+    }
   }
 
   private PuffinClient startReader(UnaryOperator<PuffinClientBuilder> configure) {

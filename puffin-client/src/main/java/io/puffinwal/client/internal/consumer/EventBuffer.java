@@ -16,9 +16,9 @@ import java.util.concurrent.Flow;
 /**
  * Collects the events of a consumer, whose streams run on several event loops. Thread-safe.
  *
- * <p>Pushes are accepted while the buffer is below its limit. Streams with a backlog take turns,
- * and each turn reserves the size of a full page, so the buffer holds at most about twice its
- * limit.
+ * <p>Pushes are accepted while the buffer is below its limit, counting the largest batch for each
+ * stream that has received part of one. Streams with a backlog take turns, and each turn reserves
+ * the size of a full page, so the buffer holds at most about twice its limit.
  */
 final class EventBuffer {
   /** The approximate heap size of an event or a record, without payloads. */
@@ -33,6 +33,7 @@ final class EventBuffer {
   // Guarded by this.
   private final Set<Flow.Subscription> waitingStreams = new LinkedHashSet<>();
   private final Set<Flow.Subscription> readingStreams = new HashSet<>();
+  private final Set<Flow.Subscription> assemblingStreams = new HashSet<>();
   private List<Entry> entries = new ArrayList<>();
   private long usedBytes;
 
@@ -68,7 +69,18 @@ final class EventBuffer {
     }
   }
 
+  /** It delays no turn, because the stream may need one to complete its batch. */
+  synchronized void setAssembling(Flow.Subscription stream, boolean isAssembling) {
+    if (isAssembling) {
+      assemblingStreams.add(stream);
+    } else {
+      assemblingStreams.remove(stream);
+    }
+    grantTurns();
+  }
+
   synchronized void removeStream(Flow.Subscription stream) {
+    assemblingStreams.remove(stream);
     waitingStreams.remove(stream);
     readingStreams.remove(stream);
     grantTurns();
@@ -105,7 +117,7 @@ final class EventBuffer {
   }
 
   private void grantTurns() {
-    hasSpace = usedBytes < limitBytes;
+    hasSpace = usedBytes + (long) assemblingStreams.size() * Limits.MAX_BATCH_BYTES < limitBytes;
     while (!waitingStreams.isEmpty()
         && usedBytes + (long) readingStreams.size() * Limits.MAX_READ_BYTES < limitBytes) {
       Flow.Subscription stream = waitingStreams.iterator().next();

@@ -128,6 +128,13 @@ final class LogTail implements RetainedSubscriber {
   }
 
   @Override
+  public synchronized void setAssembling(boolean isAssembling) {
+    if (!isCancelled) {
+      buffer.setAssembling(requireNonNull(subscription), isAssembling);
+    }
+  }
+
+  @Override
   public long getPushEndSequence() {
     return pushEndSequence;
   }

@@ -74,6 +74,9 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
 
   private boolean hasRestarted;
 
+  /** See {@link RetainedSubscriber#setAssembling}. */
+  private boolean isAssembling;
+
   RecordStream(
       CallDispatcher dispatcher,
       ReadService service,
@@ -346,14 +349,12 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
 
   /** Returns null if the follower must drop a push of {@code sizeBytes} and stop further ones. */
   @Nullable PageCharge tryAdmitPush(int sizeBytes) {
-    if (retainedSubscriber != null) {
+    // The demand of a push that completed no batch is still unused, and that batch has its space.
+    if (retainedSubscriber != null && (assembler.getHeldCount() == 0 || demand.get() == 0)) {
       if (!retainedSubscriber.hasSpace()) {
         return null;
       }
-      // The demand of a push that completed no batch is still unused.
-      if (assembler.getHeldCount() == 0 || demand.get() == 0) {
-        demand.incrementAndGet();
-      }
+      demand.incrementAndGet();
     }
     PageCharge charge = new PageCharge(service);
     boolean isDeliveredAtOnce = !isDeferred() && demand.get() > readyPages.size();
@@ -371,10 +372,19 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     // R30: a batch is committed as a unit, so the rest of it exists even beyond the requested
     // range.
     endSequence = Math.max(endSequence, assembler.getBatchEnd());
+    reportAssembly();
     if (page.isEmpty()) {
       charge.release();
     } else {
       readyPages.add(new ReadyPage(page, charge));
+    }
+  }
+
+  private void reportAssembly() {
+    boolean wasAssembling = isAssembling;
+    isAssembling = assembler.getHeldCount() > 0 && follower != null && follower.receivesPushes();
+    if (retainedSubscriber != null && isAssembling != wasAssembling) {
+      retainedSubscriber.setAssembling(isAssembling);
     }
   }
 

@@ -18,6 +18,9 @@ public interface RetainedSubscriber extends Flow.Subscriber<List<LogRecord>> {
   /** Returns true if the stream may deliver a push now. */
   boolean hasSpace();
 
+  /** Reports that the stream has started or ceased to hold the first records of a pushed batch. */
+  void setAssembling(boolean isAssembling);
+
   /** Returns the sequence from which the stream needs no pushes, or {@link Long#MAX_VALUE}. */
   long getPushEndSequence();
 
