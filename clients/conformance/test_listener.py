@@ -41,8 +41,8 @@ def test_mutual_tls_admits_only_listed_callers(cluster, tmp_path, log_name):
     with Gateway(cluster, find_free_address(), *flags, "--allow-caller", "fraud") as gateway:
         with pytest.raises(puffinwal.RequestRefusedError, match="principal=unlisted"):
             open_writer(issue_certificate("trusted", "unlisted"))
-        for certificate in [issue_certificate("untrusted", "fraud"), None]:
-            with pytest.raises(puffinwal.UnavailableError):
+        for certificate, hint in [(issue_certificate("untrusted", "fraud"), "--listen-ca"), (None, "UNAVAILABLE")]:
+            with pytest.raises(puffinwal.UnavailableError, match=hint):
                 open_writer(certificate)
         assert open_writer(issue_certificate("trusted", "fraud")).epoch == 1
 

@@ -251,6 +251,12 @@ def test_oversized_name_stops_no_other_writer(client, log_name):
     assert writer.append_record(b"first") == 0
 
 
+def test_invalid_consumer_name_is_named(client):
+    for operation in [lambda name: client.open_consumer(name, "prefix"), client.drop_consumer]:
+        with pytest.raises(ValueError, match="consumer's name"):
+            operation("")
+
+
 def test_listings_and_search_by_time(gateway, client, log_name):
     async def query_with_asyncio():
         async with puffinwal.aio.Client(gateway.address) as aio_client:

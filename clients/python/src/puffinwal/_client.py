@@ -61,7 +61,7 @@ class Client:
             certificate, private_key, authority = (Path(file).read_bytes() for file in tls_files)
             credentials = grpc.ssl_channel_credentials(authority, private_key, certificate)
             channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
-        self._connection = Connection(channel)
+        self._connection = Connection(channel, uses_tls=tls_files is not None)
         self._max_pending_bytes = max_pending_bytes
         self._lock = threading.Lock()
         self._write_stream: WriteStream | None = None

@@ -42,7 +42,8 @@ def decode_failure(failure: pb.Failure) -> Exception:
 class Connection:
     """A channel to one gateway. Thread-safe."""
 
-    def __init__(self, channel: grpc.Channel) -> None:
+    def __init__(self, channel: grpc.Channel, uses_tls: bool) -> None:
+        self._uses_tls = uses_tls
         self._channel = channel
         self._is_closed = False
 
@@ -90,6 +91,9 @@ class Connection:
         message = f"The call to the gateway failed: status={error.code().name} details={error.details()}"
         if error.code() in (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED):
             return errors.RequestRefusedError(message)
+        # gRPC reports a refused certificate only as a failure to decrypt, or as a closed socket.
+        if self._uses_tls and error.code() == grpc.StatusCode.UNAVAILABLE:
+            message += ". If the gateway is running, check that its --listen-ca has issued this client's certificate."
         return errors.UnavailableError(message)
 
     def check_open(self) -> None:

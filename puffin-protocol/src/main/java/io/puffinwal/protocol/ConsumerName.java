@@ -11,8 +11,7 @@ public record ConsumerName(String name, String logPrefix) {
    */
   public static ConsumerName of(String name, String logPrefix) {
     int totalBytes =
-        LogName.of(name).getLength()
-            + (logPrefix.isEmpty() ? 0 : LogName.of(logPrefix).getLength());
+        validateName(name) + (logPrefix.isEmpty() ? 0 : validateText("logPrefix", logPrefix));
     if (totalBytes > MAX_TOTAL_BYTES) {
       throw new IllegalArgumentException(
           "Consumer name and logPrefix must have at most %d bytes of UTF-8 together: length=%d"
@@ -21,7 +20,23 @@ public record ConsumerName(String name, String logPrefix) {
     return new ConsumerName(name, logPrefix);
   }
 
+  /** Returns the bytes of a consumer's {@code name}, or throws {@link IllegalArgumentException}. */
+  public static int validateName(String name) {
+    return validateText("name", name);
+  }
+
   public boolean followsLog(LogName log) {
     return log.toString().startsWith(logPrefix);
+  }
+
+  private static int validateText(String parameterName, String text) {
+    try {
+      return LogName.of(text).getLength();
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "A consumer's %s follows the rules of a log name. %s"
+              .formatted(parameterName, e.getMessage()),
+          e);
+    }
   }
 }

@@ -211,7 +211,7 @@ public class ClientCore implements PuffinClient {
 
   @Override
   public CompletableFuture<List<ConsumerCursor>> listConsumerCursors(String consumerName) {
-    LogName.of(consumerName);
+    ConsumerName.validateName(consumerName);
     return submitConsumerCall(
         (consumers, future) -> consumers.listConsumerCursors(consumerName, future));
   }
@@ -230,7 +230,7 @@ public class ClientCore implements PuffinClient {
 
   @Override
   public CompletableFuture<Void> dropConsumer(String name) {
-    LogName.of(name);
+    ConsumerName.validateName(name);
     return submitConsumerCall((consumers, future) -> consumers.dropConsumer(name, future));
   }
 
