@@ -3,6 +3,7 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.StorageFullException;
+import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.cluster.SimulatedNode;
@@ -99,6 +100,28 @@ class FullMajorityScenarioTest extends Scenario {
     runMillis(500);
 
     addSpace();
+
+    waitForValue(deletion);
+    assertThat(appends).allMatch(AppendHistory::isAcknowledged);
+  }
+
+  /** The oracle lets a deletion omit appends of any epoch that has had a refusal. */
+  @RepeatedTest(SEED_COUNT)
+  void deletionWaitsForDelayedRecordsAfterAnEarlierRefusalHasEnded() {
+    SimulatedWriter writer = fillZonesBAndC();
+    AppendHistory refusedAppend = sendRecords(writer, 1).getFirst();
+    runMillis(100);
+    assertThat(refusedAppend.isAcknowledged()).isFalse();
+    addSpace();
+    waitUntil(refusedAppend::isAcknowledged);
+    Runnable stopDropping = dropMessages(delivery -> delivery.message() instanceof AppendFrame);
+    List<AppendHistory> appends = sendRecords(writer, 3);
+    Operation<Long> deletion = writer.deleteLog();
+    // More than half of the default operation timeout.
+    runMillis(6000);
+    assertThat(appends).noneMatch(AppendHistory::isAcknowledged);
+
+    stopDropping.run();
 
     waitForValue(deletion);
     assertThat(appends).allMatch(AppendHistory::isAcknowledged);

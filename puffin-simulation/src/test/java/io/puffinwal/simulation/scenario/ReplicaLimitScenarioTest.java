@@ -111,6 +111,13 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
   @RepeatedTest(2)
   void nodeWithASmallerHeapKeepsItsLimitWithoutAReader() {
     startClusterWithLargerHeapInZoneA();
+
+    assertZoneBKeepsItsLimitDuringTakeovers();
+  }
+
+  @RepeatedTest(2)
+  void nodeWithASmallerHeapKeepsItsLimitWithoutAReaderOrHeapUsage() {
+    startClusterWithLargerHeapInZoneA();
     dropHeapUsage();
 
     assertZoneBKeepsItsLimitDuringTakeovers();
@@ -118,6 +125,14 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
 
   @RepeatedTest(2)
   void nodeWithASmallerHeapKeepsItsLimitWithATail() {
+    startClusterWithLargerHeapInZoneA();
+    startClient().tailRecords(log, 0);
+
+    assertZoneBKeepsItsLimitDuringTakeovers();
+  }
+
+  @RepeatedTest(2)
+  void nodeWithASmallerHeapKeepsItsLimitWithATailAndNoHeapUsage() {
     startClusterWithLargerHeapInZoneA();
     dropHeapUsage();
     startClient().tailRecords(log, 0);
@@ -128,7 +143,19 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
   @RepeatedTest(2)
   void queryCompletesBesideANodeAtItsLimitDuringAZoneOutage() {
     startClusterWithLargerHeapInZoneA();
+
+    assertQueryCompletesDuringAZoneOutage();
+  }
+
+  @RepeatedTest(2)
+  void queryCompletesBesideANodeAtItsLimitDuringAZoneOutageWithoutHeapUsage() {
+    startClusterWithLargerHeapInZoneA();
     dropHeapUsage();
+
+    assertQueryCompletesDuringAZoneOutage();
+  }
+
+  private void assertQueryCompletesDuringAZoneOutage() {
     startClient().tailRecords(log, 0);
     takeOverWithoutTruncation();
     Runnable reconnectZone = isolateZone(ZONE_C);
