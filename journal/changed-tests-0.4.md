@@ -192,3 +192,43 @@ The new ledger remembers only each payer's last payment, so the pipeline has 400
 One run had 696 absent payments, and 1,097 without an answer. Acknowledging a rejected append fails `LedgerPipelineIT`, and reporting an unknown outcome as a refusal fails `ShardStateTest`.
 
 `GroupScaleTest` now counts a join's traffic for 36 s instead of 3 s, because standbys are [rebalanced gradually](standby-pacing.md). Its limits are the same.
+
+## A fifth review: the replica limit, deletions and the restored metadata store
+
+The reviewer (a model) had written none of these changes. Unless a row names a run, its verdict comes from reading.
+
+### Looser, and restored
+
+| Test or rule | What was lost | Now |
+|---|---|---|
+| `ReplicaLimitScenarioTest`, three cases with a smaller heap | They gained a filter that drops the new announcements of heap usage. That keeps the older mechanism tested, but no test had their assertions on the default path | The original forms still pass, and run beside the filtered ones |
+| `LogHistory.proveDeletion` | A deletion may now omit appends that the nodes keep refusing. The oracle permits that in every epoch that has *ever* had a refusal, and after a wait of any length | The rule stays, because the oracle does not know a client's timeout. A new scenario delays appends after a refusal has ended. It fails if the deletion omits appends that are merely slow, which the 52 existing runs of deletion scenarios accepted. Another already covered a brief refusal |
+
+My first version of that scenario passed with the defect, because `matchType(APPEND_FRAME)` matches nothing: a delivery reports a frame as `APPEND` or `COMMIT`. No other test uses that filter.
+
+### Accepted
+
+| Test or rule | Verdict |
+|---|---|
+| `relaysCreateNoReplicaBeyondTheBoundOfCopiesDuringAZoneOutage` | It needs its new filter. Without it the node ends with 32 replicas, below the 40 that the test requires as proof that it has reached the bound. The upper limit is the same |
+| `repeatedLossesKeepTheHeapBoundAndTruncationsEndEveryWait` | Stricter: every append within 40 s on 30 seeds, instead of 85 s on two |
+| Expected failures in `ReplicaLimitScenarioTest`, `LostMemberScenarioTest` and `FullStorageLivenessTest` | They pass with the same bodies |
+| `GroupScaleTest` | As strict. It subtracts the idle rate, so a longer interval could have hidden traffic. I ran both forms: both pass, with 235 kB per join in 3 s and 238 kB in 36 s |
+| `flushesOncePerTickWhileNoVoterAnswers` | The same bounds with a further fault, because the old case changed by design: a writer no longer flushes while only a minority answers. `SecondLossScenarioTest` requires zero frames there |
+| `FairShareScenarioTest`, `SimulatedConnection` | Stricter: 1.75 ms instead of 2.8 ms, and more seeds. The same commit made a simulated read smaller, which helps that test. The real transport got the same bound, and `FrameReaderTest` checks it |
+| `SourceRule` | Stricter: a replaced lost member excuses no wait any more |
+| `MetadataOperator` ([the delayed state](delayed-state-after-a-restore.md)) | A wider exemption, and a correct one: the manual lets a fork wait for every node. It needs a restore without a rebuild and a disk with a state that the store lacks. No safety rule reads the flag, and the final check still requires a verified store and progress. In 1,000 fresh seeds, all of which passed, the operator never withdrew its verdict. It shares `includesState` with the nodes, so it would excuse a false fork from that method, in those runs only |
+| `MembershipModel` | Stricter: it checks the quorums of both forms of R17 |
+| `WriteCallTest`, `GatewayFixture` | The gateway's shared queue limit is gone by design, and `SharedLimitsTest` checks its replacement. The limit per writer has the same assertions |
+| `DataLossRulesTest`, `ShardStateTest`, `ClusterStateChecksumTest`, `test_history.py`, `test_python_client.py` | Stricter, with the same faults |
+| `RandomConsumerGroupTest` | The existing seeds draw the same values |
+
+The other changes add cases or follow new constructors.
+
+### Commits ahead of the state
+
+I tried to construct a lost record with [the extension of R17](commits-ahead-of-the-state.md), and found none. By reading, I followed stale and raised generations, a restart under a new member id, barriers, a writer that is ahead of its voters, and two branches with equal join numbers.
+The two masks are never combined for a commit, and a change of a member id clears that zone's answers.
+
+The first point of its argument was also checked by a separate program: 5,000 random histories each for three, five and seven zones, with restarts and with generations that overflow the change count.
+Of 694,219 quorums that the new rule accepted, 249,839 were none in the writer's membership. Every one was a quorum by the old rule in some membership of its history. That program has no forks, which only `MembershipModel` and the simulator cover.
