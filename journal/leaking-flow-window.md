@@ -33,7 +33,14 @@ In the simulator, with 125 MB/s, 0.7 ms per write and bulk records of 64 KiB. Th
 The last step is a trade-off. Two records of 64 KiB and their headers just miss a window of 128 KiB, so the bulk writer had less than half of the disk.
 The ratio is now 1.38 to 1.55, and above 1.5 in 6 of the 20 runs. This is the worst case: a lone log on an idle disk never waits for another commit, and beside bulk it can wait for 0.7 + 1.05 ms.
 
-With real processes, the p99 of the commit sizes fell to about 156 KiB, and the bulk rate from 56 to 48 MB/s.
+With real processes, the p99 of the commit sizes fell to about 156 KiB. `bench/run-scenario noisy-neighbor` ran three times per version, alternately, on a shared machine. No run was on an idle one.
+
+| Version | p99 alone, in ms | p99 beside bulk | Ratio | Bulk MB/s |
+|---|---|---|---|---|
+| Before | 5.8, 5.4, 4.7 | 15.4, 14.7, 6.8 | 2.64, 2.74, 1.46 | 56, 60, 56 |
+| After | 8.3, 20.5, 4.7 | 9.0, 10.3, 6.3 | 1.09, 0.50, 1.34 | 42, 43, 50 |
+
+Other work on the machine raised the first two baselines of the new version, so only its third ratio is meaningful.
 
 ## Limits
 
