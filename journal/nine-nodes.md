@@ -1,6 +1,6 @@
 # A zone loss on nine nodes, with and without the replay
 
-Topic: measurements. Date: 2027-01-10. Result: Not decided. The replay now takes 5 s, standbys make all logs ready in 1.7 s, and every variant misses 15 ms on hosts whose probe misses it too.
+Topic: measurements. Date: 2027-01-10. Result: Missed in all nine runs, on hosts whose probe misses 15 ms too. Standbys remove the replay's spike on the quieter hosts, and make all logs ready in 1.5 to 1.7 s on all.
 
 ## Question
 
@@ -64,3 +64,32 @@ The machines mostly wait, and the wait is in the network stage, which includes a
 - **Standbys did not lower the p99.** Their run had the worst one, even before the fault, while one node lost five cores. One run cannot say whether their second read contributes.
 - The product's p99 was 1.6 to 10 times the probe's. The target of the probe plus 5 ms is missed in every phase.
 - Not explained: in the standbys' run, one writer had 627 ms during the loss while its probe had 28. After the return, both group runs had a p99 of 4 to 6 times the probe's, with the disk or the node's queue as a large stage. Repair and the moves back coincide there.
+
+## Three further attempts
+
+The code then had the [paced standbys](standby-pacing.md) and the [shorter first second](zone-loss-first-second.md), and the warm-up had 45 s. Every attempt failed the limit of 0.5 stolen cores per node, and its machines were given back.
+
+1. Commit fdd17eaa. The trial lost 0.70 cores. We started 21 more machines, kept the 33 with the least steal, and still lost 0.66. Steal moves between machines within minutes, so choosing them does not help.
+2. Commit 7038eea6, half an hour later. The first run lost 1.8 cores.
+3. The same commit, with the three variants side by side on 99 machines, so that all would meet the same hour. They lost 1.0 to 1.6 cores. An hour earlier, [108 smaller machines](constant-cost.md) had lost 0.15.
+
+Each cell has the worst 10 s p99 in ms and the probe's. No run had a violation.
+
+| Attempt | Variant | Cores withheld | Before the loss | During | Its first second | After the return | All logs ready, s | Failed appends |
+|---|---|---|---|---|---|---|---|---|
+| 1 | Standbys | 0.66 | 57; 35 | 38; 23 | 17 | 92; 20 | 1.5 | 0 |
+| 1 | Replay | 0.69 | 65; 25 | 59; 26 | 93 | 252; 38 | 11 | 0 |
+| 2 | Standbys | 1.81 | 287; 33 | 4,719; 65 | 131 | 43; 23 | 1.6 | 0 |
+| 3 | Standbys | 1.55 | 303; 23 | 13,500; 103 | 3,752 | 11,534; 21 | 1.6 | 0 |
+| 3 | Replay | 1.03 | 84; 46 | 289; 46 | 243 | 135; 31 | 39 | 26,437 |
+| 3 | Snapshots | 1.20 | 38; 27 | 848; 49 | 350 | 56; 27 | 10.6 | 0 |
+
+- **Avoiding the replay removes its spike, but does not reach the target.** In attempt 1, the loss with standbys was no worse than the time before it, and the median writer had 18 ms against 35 with the replay. That is one pair of runs.
+- **The two runs of seconds had a zone without capacity.** Two of zone c's three nodes lost 3 to 4 of their 8 cores, and every commit needed that zone. Both runs had standbys, whose second read adds to a node's load; the hosts differed too much to say whether that mattered.
+- **The first attempt found a bug.** When the paused members woke, their standbys read 2 GB at once, and the median writer's p99 was 84 ms while its probe was fast. With e2863db9 it was 30 ms in attempt 2.
+- **One kind of slow writer with a fast probe is explained.** Writer 1 of the first replay run had 1,712 ms and a probe of 6 ms. It had taken over a log of 3,000 records/s, and the workload replays before it appends, so that log waited about 2.7 s for 60 s of records.
+  All logs of a zone that will be lost count as moved, and the summary then shows such a writer's moved logs instead of its unmoved ones. Those are the slow writers before the loss in attempt 3 too.
+  The 1.7 s of [the earlier full run](full-load-0.3.md) is another kind, in the window and the network. Here the writers with seconds of that kind had either lost cores themselves, or had a voter that did. The probe takes all nodes in turn and so hides one slow voter. That fits the old case, but does not prove it.
+- The group runs' failed operations: the one that was traced is a truncation that timed out while its owner was paused.
+
+The floor on these hosts is the probe's 23 to 26 ms, and the best run is 15 ms above it. Only machines with dedicated cores can show whether the target holds.
