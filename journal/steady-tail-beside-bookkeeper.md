@@ -50,7 +50,7 @@ Six servers, nine writers, 108,000 records/s and 20 s of warm-up, with one run e
 | `loopback-slow-disk`: one slow disk, and four pauses of 0.3 s in another zone | 4.1; 4.9 | 5.6; 74 | 55; 100 |
 | Two nodes restart, 12 s apart | 7.4 over the 27 s | Not measured | 139 |
 
-The first two meet the target by far more than the host's noise. BookKeeper's seconds with a pause had a p99 of 100 ms, the slow disk's delay, since its ensembles keep a slow bookie.
+The first two meet the target by far more than the host's noise. BookKeeper's seconds with a pause had a p99 of 100 ms, which is two of the slow disk's writes, so the slow bookie was still in its ensembles.
 
 ## What sets the p99
 
