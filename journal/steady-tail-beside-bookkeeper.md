@@ -101,10 +101,10 @@ Appends of 4 to 8 ms spent 3.1 to 3.5 ms in the client's queue, 1.2 ms on the wa
 |---|---|
 | The orphan scan, the digest rounds, the tail scan and the size scan run in time slices (48de1c73) | Node iterations with 1.5 ms of CPU time or more fell from 71 to 7 in 40 s at 1,700 logs, though the first run had a busier machine. The orphan scan had 48 of them, and then none: its limit of visits was per partition, so it could visit every replica in one task. **The steady latency did not change:** 2.12 and 3.62, against 2.05 and 3.28 unsliced. It was kept because nothing hides a node's stall while a zone is down, and this one grew with the number of logs |
 | The loop's iteration is a method of its own, and a node creates fewer objects per frame (9124868c) | Interpreted code fell from 3.4% to 0.6% of a writer's loop, and from 2.8% to 0.5% of a reader's, 35 to 55 s into the load. The creation of lambdas fell from 2.8% to 2.3% of a node's loop |
-| No lambda per acknowledgement, frame and push in the client (a146f44e) | Those three sites were 3.3% of a writer's loop and 4.4% of a reader's. The gain itself was not measured |
+| No lambda per acknowledgement, frame and push in the client (a146f44e) | The creation of lambdas fell from 4.4% to 2.2% of a writer's loop, but only from 5.1% to 4.2% of a reader's. *Wrong guess:* that each site had its own cost. The next lambda on the path became as expensive, so the first such call after a sleep probably pays for the cold caches |
 
 The shares are from async-profiler on a busy machine. A lambda is that expensive because C2 does not use its intrinsic for `allocateInstance` with `-XX:PerMethodTrapLimit=0`, as far as the stacks show. An application without that option does not pay it.
-Together these are about 2 us per record, which is within the range of the runs.
+By these shares, the changes together save 1 to 2 us per record, which is within the range of the runs.
 
 ## Left
 
