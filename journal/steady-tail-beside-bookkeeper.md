@@ -106,6 +106,11 @@ Appends of 4 to 8 ms spent 3.1 to 3.5 ms in the client's queue, 1.2 ms on the wa
 The shares are from async-profiler on a busy machine. A lambda is that expensive because C2 does not use its intrinsic for `allocateInstance` with `-XX:PerMethodTrapLimit=0`, as far as the stacks show. An application without that option does not pay it.
 By these shares, the changes together save 1 to 2 us per record, which is within the range of the runs.
 
+## The sizing rule
+
+Three runs of `customer-steady`, with TLS and 1.5 ms between zones, had 26.9, 28.8 and 26.0 us in the three nodes, and 26.7, 28.5 and 26.3 in the library. They ran after 30 s of warm-up, on a 32-core VM at a load average of about 25.
+Their p99 of 37, 3.6 and 6.2 ms says little there. The idle VM costs more per record, and [once had](cost-per-record.md#the-sizing-rule) 29 and 33. So the rule stays at 100,000 records/s per core of a node, and 30,000 per core of a writer.
+
 ## Left
 
 - A third of a node's loop, and two fifths of a client's, is in the kernel, mostly for socket writes and wake-ups. No method of ours has much more than 2% of a loop.
