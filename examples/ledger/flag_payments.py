@@ -2,6 +2,8 @@
 
 import argparse
 import struct
+import sys
+import time
 
 import puffinwal
 
@@ -15,13 +17,23 @@ def main() -> None:
     parser.add_argument("--min-cents", type=int, default=2000)
     arguments = parser.parse_args()
 
-    with puffinwal.Client(arguments.gateway) as client, client.join_group("fraud", "ledger/") as group:
+    with puffinwal.Client(arguments.gateway) as client, join_group(client) as group:
         while True:
             events = group.poll_events(max_wait=1)
             for page in events:
                 if isinstance(page, puffinwal.LogPage):
                     print_large_payments(page, arguments.min_cents)
             group.commit_events(events)
+
+
+def join_group(client: puffinwal.Client) -> puffinwal.ConsumerGroup:
+    """Waits for the end of an outage, as a running instance does by itself."""
+    while True:
+        try:
+            return client.join_group("fraud", "ledger/")
+        except puffinwal.UnavailableError as error:
+            print("Waiting for the cluster:", error, file=sys.stderr)
+            time.sleep(1)
 
 
 def print_large_payments(page: puffinwal.LogPage, min_cents: int) -> None:

@@ -44,12 +44,12 @@ final class LedgerServer {
     URI uri = URI.create("http://" + address);
     HttpServer server = HttpServer.create(new InetSocketAddress(uri.getHost(), uri.getPort()), 0);
     OwnerGroup<ShardState> group =
-        OwnerGroup.createBuilder(client, "ledger", logName -> new ShardState())
-            .setLogNames(LOG_NAMES)
-            .setAddress(address)
-            .setSnapshotIntervalBytes(SNAPSHOT_INTERVAL_BYTES)
-            .joinGroup()
-            .join();
+        StartRetry.retryUntilAvailable(
+            OwnerGroup.createBuilder(client, "ledger", logName -> new ShardState())
+                    .setLogNames(LOG_NAMES)
+                    .setAddress(address)
+                    .setSnapshotIntervalBytes(SNAPSHOT_INTERVAL_BYTES)
+                ::joinGroup);
     Runtime.getRuntime().addShutdownHook(new Thread(group::close));
     server.createContext("/", new LedgerServer(group)::handleExchange);
     server.setExecutor(Executors.newFixedThreadPool(HTTP_THREAD_COUNT));

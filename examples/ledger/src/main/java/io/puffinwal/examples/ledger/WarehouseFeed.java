@@ -52,7 +52,8 @@ final class WarehouseFeed {
       directory.force(true);
       var feed = new WarehouseFeed(file);
       feed.recoverRows();
-      try (LogConsumer consumer = client.openConsumer(CONSUMER_NAME, logPrefix).join()) {
+      try (LogConsumer consumer =
+          StartRetry.retryUntilAvailable(() -> client.openConsumer(CONSUMER_NAME, logPrefix))) {
         while (true) {
           List<LogPage> pages = consumer.pollPages(Duration.ofMinutes(1)).join();
           feed.writeRows(pages);

@@ -60,6 +60,10 @@ final class LedgerProcess implements AutoCloseable {
     process.waitFor();
   }
 
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
   int waitForExit() throws InterruptedException {
     return process.waitFor();
   }
