@@ -30,3 +30,15 @@ The successor acts as if the table already had the next assignment, and so uses 
 I first added a rule to skip the token, and removed it when I found that. The consumer groups' oracle checks that each token is used once.
 
 A coordinator that stops between a commit and its notification leaves a member's table behind, until that member queries the silent log after 0.4 s. My first test met this case. The report alone does not suffice there, because it does not name the successor.
+
+## Result
+
+The same deploy, in ms. The first row is one run.
+
+| | Pause, p50 | p99 | Maximum | The others' worst 10 s p99 |
+|---|---|---|---|---|
+| Through the coordinator | 29 | 58 | 227 | 12.1 |
+| On the owner's report | 22, 22, 27 | 43, 40, 52 | 69, 81, 98 | 13.4, 12.0, 15.5 |
+
+The medians meet both targets, and the third run misses both. It was slower throughout, with a median append of 5.4 ms against 4.6. What remains at the median is the report, 8 ms, and the open, 13 ms.
+The floor is one append with its push and the open's three round trips, about 4.5 times the 1.5 ms between zones plus the journal writes. On this VM, whose 32 cores are two thirds busy, each of those takes as long as an append.

@@ -51,3 +51,34 @@ They were measured together, on the VM. The pacing acts during the loss, the gra
 | Its pause, p50 and p99 | 36, 75 | 29, 58 |
 
 One machine has no network to saturate, so it understates the burst. In the simulator, `newStandbysReadAtALimitedRate` takes 0.1 s without the pacing.
+
+## Standbys against snapshots alone
+
+Each run on the VM had a warm-up of 45 s, a killed member at second 4, and a zone that was paused with its members from second 12 to 22. The warm-up's ramp leaves about 45 s of records at that time, not 60 s, which favors the snapshots.
+Only the third run with standbys has the fix for a returning zone, and its host withheld a core on average. The first run without them precedes all these changes.
+
+```sh
+export TMPDIR=/dev/shm
+bench/run-scenario owner-group --warm-up 45s --duration 30s --fault pause:a@12+10 \
+  --set 'group.failures=[{at: 4s, processIndex: 4}, {at: 12s, zoneIndex: 0, pause: 10s}]'    # Or with --set group.standbys=false
+bench/run-scenario owner-deploy --warm-up 35s --duration 55s --set deploy.at=3s --set deploy.duration=52s
+```
+
+| | Standbys | Snapshots alone |
+|---|---|---|
+| Killed member: until the last log serves, s | 1.45, 1.08, 1.20 | 1.45, 1.52, 1.33 |
+| Lost zone, s | 1.38, 1.26, 1.24 | 2.09, 2.02, 2.11 |
+| The others' p99 during the loss, ms | 10.0, 8.6, 11.8 | 13.4, 12.4, 14.5 |
+| In the 8 s after the return | 25, 32, 23 | 16, 21, 16 |
+| The library's CPU time per record, µs | 62, 59, 57 | 42, 42, 42 |
+| The nodes' | 53, 51, 53 | 49, 47, 48 |
+| A deploy's pause at the p99, before the [direct handover](direct-handover.md), one run, ms | 58 | 40 |
+| Live heap per member, with three members on a shared machine, one run, MiB | 75 | 48 |
+
+**Standbys stay the default.** Snapshots alone are cheaper and meet the 3 s on one machine, but needed 4.1 s on nine, and their time grows with the state.
+The standbys' extra CPU time is mostly the reader's loop. Its profile is flat: socket reads, TLS and wake-ups. Reading periodic pages instead of pushes might halve it, and was not tried.
+
+**The zone's return misses 15 ms in both variants.** All of it is the first second, with a p99 of 28 to 50 ms, spread over the network, the client's queue and the disk. The resumed nodes and members then catch up on the same machine, which I suspect but did not profile.
+
+A further run on the nine machines, after the fix for a returning zone, had 191 and 100 ms in the second and third second after the return, and 43 ms in its worst 10 s, against 92 ms before.
+Its p99 was already seconds before and during the loss, so it proves little.
