@@ -5,6 +5,7 @@ Topic: verification. Date: 2027-01-10. Result: What models' reviews and tests su
 ## Seen, without a test
 
 - Just after a jump of its clock, `importRecord` caps a future timestamp instead of refusing it. `--cap-timestamps` with a fast clock fails midway, and completes when repeated.
+- At twelve times the capacity in `bench/run-scenario overload`, the reports of its peers marked a healthy node as `DOWN`, and 512 partitions moved. Five runs at four times the capacity did not show that.
 - In `OverloadedClusterScenarioTest`, a restarted node stays `DOWN` for up to 8 s in about a third of the seeds, although it is ready. The cause was not traced.
 - No test offers an untrusted certificate to the admin port.
 

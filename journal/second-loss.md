@@ -1,12 +1,12 @@
 # The wait after a further node's loss during a zone outage
 
-Topic: membership. Date: 2027-01-10. Result: The target of 1.5 s is still missed. The simulated longest wait falls from 2.3-2.8 s to 1.9-2.1 s, and the rest is detection and the substitute's CPU time.
+Topic: membership. Date: 2027-01-10. Result: The target of 1.5 s is met. The longest wait is 1.11 to 1.24 s, from 1.47 to 1.94 s, and 0.7 s of it is the stall timeout.
 
 ## Method
 
 `customer-second-loss` [measured](zone-loss-remainder.md) 2.1 to 3.4 s under load, and 1.25 s at a low load. The simulator had its shape: two nodes per zone, 1,024 partitions, 3,600 logs in six clients, zone a paused, and 7 s later
 the busiest node of zone b. It had only 12,000 records/s and no takeovers. Instead, the nodes' `CpuCost` was multiplied: a factor of 4 gave 0.9 to 1.05 s, and 16 gave 2.3 to 2.8 s. **The factor was chosen to match, so the times are no prediction.**
-The real scenario was not run again.
+The last two sections have the real scenario.
 
 ## Breakdown at a factor of 16
 
@@ -81,3 +81,24 @@ So the longest wait is not that of the first commit. It belongs to a hot log's r
 | 512 instead of 64 concurrent tail reads, with barriers deferred for the whole 3 s | The joins took 0.46 s as before, and 0.29 instead of 0.40 s with the first change; one noisy run each. They are bound by CPU time, not by round trips |
 | A new controller probes all nodes when it is elected | Simulated, it names the substitute after 517-621 instead of 614-720 ms. But the loss of any other node takes 611-699 ms, so the controller's is not the worst case, as I had assumed. It would only replace a paused controller sooner |
 | A shorter stall timeout while a zone is down | Not tried. It would replace healthy nodes during pauses of 300 ms, when the survivors are busiest |
+
+## Result
+
+`bench/run-scenario customer-second-loss` alternated between b6823908 and c3dd1b8a with the temporary patch, on an otherwise idle 32-core VM. The first run of each waited 28 and 39 s for its host, and the others under 2 s. No append failed, and no check found a violation.
+
+| From the second loss on, ms | Before | After |
+|---|---|---|
+| Longest wait of an append | 1,942; 1,745; 1,466 | **1,114; 1,212; 1,237** |
+| Worst 10 s p99 | 1,507; 1,434; 1,147 | 893; 1,012; 1,020 |
+| Longest takeover of the run | 987; 1,376; 1,245 | 1,073; 1,262; 1,130 |
+
+| Step, s after the loss | Run 1 | Run 2, in which the controller changed | Run 3 |
+|---|---|---|---|
+| The substitute is named | 0.67 | 0.73 | 0.74 |
+| The last stalled partition is copied | 0.89 | 0.95 | 0.96 |
+| The writers have its new voter | 0.95 | 1.00 | 1.04 |
+| The last stream commits again | 1.02 | 1.06 | 1.11 |
+
+The floor is about 0.7 s: the stall timeout and a few round trips. The joins take 0.22 s above it, of which 1,500 to 2,000 tail reads could be batched.
+**This series does not separate the changes.** It has all five, and the other work of those two hours, including commits that no longer wait for a new cluster state. The first three have only simulated gains of their own, and the fourth only its counts and CPU time.
+The deferral of rolls was never measured alone, and some logs still moved during the stall.
