@@ -46,6 +46,9 @@ A connection now sends one page per round of the loop's tasks, so an eviction ta
 with a buffer of 256 KiB. A stream that has received part of a batch now reserves the largest batch when pushes are admitted, and may always complete it. The reservation does not delay turns, which the stream may need itself.
 Dropping every push that ends inside a batch would have been simpler, but would move busy logs with small batches into the slower backlog.
 
+That test later found a paused caller still connected after 120 s, in a run whose evictions had not closed its connection. gRPC's keepalive should have done that after 40 s. My reading is that it first waits to write a last frame to the full socket.
+The gateway now closes a socket by itself after 41 s without input.
+
 The counts are first come, first served. A caller that opens 1,024 streams is not slow, and a refusal names the limit.
 
 ## Releasing what gRPC holds

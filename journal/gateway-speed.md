@@ -1,6 +1,6 @@
 # The speed of the gateway and the Python client
 
-Topic: client. Date: 2027-01-10. Result: The gateway met its targets at once. Python needed fewer messages, not cheaper appends.
+Topic: client. Date: 2027-01-10. Result: Three targets are met. Python's appends missed theirs, and are now twice as fast, but not measured again on an idle machine.
 
 ## Targets and method
 
@@ -14,7 +14,7 @@ either directly or over gRPC, and a Python program sends the same. Each phase ha
 
 ## The gateway
 
-Each call used to run in a thread pool, so a round trip had four hand-offs between threads. It now runs on its connection's event loop, with two. The cost is that one connection can use only one core.
+Each call used to run in a thread pool (commit cdafa563), so a round trip had four hand-offs between threads. It now runs on its connection's event loop, with two. The cost is that one connection can use only one core.
 
 | Busy, Java caller | Pool | Event loop |
 |---|---|---|
@@ -62,5 +62,9 @@ With all of them, an interval of 0, 0.5 and 1 ms gave 99, 72 and 65 µs, and a m
 At 25,000/s, the limit on responses halved the p99, from 26 to 12 ms. HTTP/2's own window cannot do that job, because it counts bytes and holds thousands of small responses.
 
 The smaller future sets the six private fields of the standard class, so that `wait` and `as_completed` still work. A test compares the fields, and passes on Python 3.11, 3.12 and 3.14.
+
+**The final client has not run on the idle machine.** On the busy one, single runs sustained 12,000/s with a p99 of 8 ms (asyncio: 12 ms), and 25,000/s with 12 ms. Overloaded, it reached 35,167/s (asyncio: 19,235/s),
+where the version that missed had reached 18,796/s. That machine has misled me once, so the target of 12,000/s is likely, but not shown. The floor of 12 µs per record is a fifth of the 65 µs used at that rate.
+The version that missed also appended 1,000/s of 64 KiB on the idle machine, with a p99 of about 4 ms, and only about 11,300/s of 100 bytes.
 
 Not built: a transport on `grpc.aio`, which would save the asyncio form its threads, but repeat the outcome logic. The remaining profile at 12,000/s is flat: a sixth is the generator's own sleeps, and a fifth is grpcio.

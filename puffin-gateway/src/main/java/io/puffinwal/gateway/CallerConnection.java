@@ -3,7 +3,8 @@ package io.puffinwal.gateway;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
-import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.handler.timeout.IdleStateEvent;
+import io.grpc.netty.shaded.io.netty.handler.timeout.IdleStateHandler;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -13,7 +14,10 @@ import java.util.concurrent.RejectedExecutionException;
  * The first handler of a caller's channel, through which a call reaches the channel that gRPC
  * hides. Only {@link #executeTask} is thread-safe.
  */
-final class CallerConnection extends ChannelInboundHandlerAdapter {
+final class CallerConnection extends IdleStateHandler {
+  /** A running peer answers a ping at this interval. */
+  static final int KEEPALIVE_SECONDS = 20;
+
   private static final ThreadLocal<CallerConnection> READING_CONNECTION = new ThreadLocal<>();
 
   private final Channel channel;
@@ -22,6 +26,7 @@ final class CallerConnection extends ChannelInboundHandlerAdapter {
   private final Queue<Runnable> pacedTasks = new ArrayDeque<>();
 
   CallerConnection(Channel channel) {
+    super(2 * KEEPALIVE_SECONDS + 1, 0, 0);
     this.channel = channel;
   }
 
@@ -31,13 +36,19 @@ final class CallerConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     READING_CONNECTION.set(this);
     try {
-      context.fireChannelRead(message);
+      super.channelRead(context, message);
     } finally {
       READING_CONNECTION.remove();
     }
+  }
+
+  /** After a missed ping, gRPC waits to write its last frame, which a full socket never accepts. */
+  @Override
+  protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
+    closeSocket();
   }
 
   /** Queues {@code task} on the connection's event loop. */

@@ -1,5 +1,6 @@
 package io.puffinwal.gateway;
 
+import static io.puffinwal.gateway.CallerConnection.KEEPALIVE_SECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.Codec;
@@ -50,9 +51,6 @@ public final class GatewayServer implements AutoCloseable {
   static {
     HANDLER_LOG.setLevel(Level.SEVERE);
   }
-
-  /** A connection whose peer has vanished is closed after twice this time. */
-  private static final int KEEPALIVE_SECONDS = 20;
 
   private static final int DRAIN_TIMEOUT_SECONDS = 10;
 
