@@ -222,6 +222,9 @@ My first version of that scenario passed with the defect, because `matchType(APP
 | `WriteCallTest`, `GatewayFixture` | The gateway's shared queue limit is gone by design, and `SharedLimitsTest` checks its replacement. The limit per writer has the same assertions |
 | `DataLossRulesTest`, `ShardStateTest`, `ClusterStateChecksumTest`, `test_history.py`, `test_python_client.py` | Stricter, with the same faults |
 | `RandomConsumerGroupTest` | The existing seeds draw the same values |
+| `test_paused_caller_cannot_exhaust_the_memory` | Another workload, because the gateway now refuses most of the old 300 tails. It is harder: 1,000 tails, batches, and a second case with little direct memory. But it sets `--max-memory` to 24 MiB, since the 21 admitted tails cannot fill the default of 64 MiB. No test fills the default budget of a small heap any more |
+| `logsWithRecordsInFlightMoveOnlyAfterTheirBacklog`, `SharedLimitsTest`, `test_listener.py` | Stricter: all 100 logs instead of one, all metrics instead of two, and the error's text |
+| `GroupFailoverTest`, `StarvedHotLogScenarioTest` | Extracted helper methods with the same faults and bounds. `newStandbysReadAtALimitedRate` appends the same bytes, in the order of the logs instead of their owners |
 
 The other changes add cases or follow new constructors.
 
