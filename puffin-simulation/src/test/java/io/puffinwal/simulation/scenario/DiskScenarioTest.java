@@ -110,12 +110,16 @@ class DiskScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void joinReadsAnUnreadableTailRecordFromASourceWithAShorterTail() {
     SimulatedWriter writer = startWithoutCache(5);
+    // A writer sends no further record while only a minority has acknowledged its oldest.
+    dropMessages(matchType(MessageType.APPEND_RESPONSE).and(matchReceiver(writer.getClient())));
     disconnect(writer.getClient(), ZONE_B, 3, 4);
     AppendHistory shared = sendRecords(writer, 1).getFirst();
     evictJournalBuffers();
     disconnect(writer.getClient(), ZONE_C);
     AppendHistory last = sendRecords(writer, 1).getFirst();
     waitUntil(() -> storesRecord(getVoter(ZONE_A), last));
+    assertThat(storesRecord(getVoter(ZONE_C), shared)).isTrue();
+    assertThat(storesRecord(getVoter(ZONE_C), last)).isFalse();
     killClient(writer.getClient());
     addBadSector(getVoter(ZONE_A), shared);
     // Without zone 4, zone A is a required source.
