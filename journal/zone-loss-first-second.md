@@ -1,6 +1,6 @@
 # The first second of a zone loss
 
-Topic: measurements. Date: 2027-01-10. Result: Four stalls of every writer were removed, and the worst 10 s p99 is now about 12 ms. That meets 15 ms, but is twice the p99 before the loss, against a target of 1.5 times. G1 and the sliced responses stay.
+Topic: measurements. Date: 2027-01-10. Result: Removing four stalls of every writer halved the first second's p99. The worst 10 s p99 of 10.7 ms meets 15 ms, as the earlier code does on a quiet host, but is twice the p99 before the loss, against a target of 1.5 times. G1 and the sliced responses stay.
 
 [The earlier work](zone-loss-remainder.md) left a worst 10 s p99 of 15 to 18 ms in `customer-zone-loss`, and 31 to 54 ms in the loss's first second.
 Times are in ms. Unless a section says otherwise, latencies are from an otherwise idle 32-core VM with the data on tmpfs.
@@ -32,7 +32,29 @@ Reserved chunks would cost each loop of each client 12 MiB. The shorter queue ha
 
 The four changes were measured only together, and with other work on the nodes' periodic scans. The profile's durations are the evidence for each by itself.
 
-## Options on top of them
+## Result
+
+c853d0e1 alternated with 733eac4c, which also has all other work of that interval, in the unchanged `customer-zone-loss`. No run had a failed append or a violation.
+
+| | Before | After |
+|---|---|---|
+| Worst 10 s p99 | 13.5, 11.3, 43.3 | **10.7, 10.4, 12.6** |
+| p99 before the loss | 5.5, 4.6, 10.2 | 5.0, 5.2, 5.9 |
+| The loss's first second | 39, 40, 104 | 24, 19, 21 |
+| p99.9 during the loss | 39, 40, 104 | 24, 21, 21 |
+| The return's first second | 13, 15, 19 | 14, 11, 11 |
+| All logs writable | 196, 274, 512 | 254, 268, 344 |
+| The VM's wait for its host, s | 1, 1, 125 | 0, 1, 4 |
+
+**The earlier code met 15 ms on this VM too,** in its two quiet runs, so most of the step from the earlier series' 15 to 18 is the host's. The gain that exceeds the range is in the first second and the p99.9.
+
+With 733eac4c, `customer-slow-disk` had 14.5 in one run, the VM's first, and a worst second of 47. That second is the one of the substitution, and it did not improve. An earlier trace shows joins on the substitute in iterations of 10 to 18 ms of CPU time; they were not profiled.
+The rolling restart was not measured again.
+
+In three traced runs of `small-zone-loss`, no node's iteration took 5 ms of CPU time during the loss. The sum is thus 0, against a target of 20 and about 300 in release 0.3.1. Over the whole run, which includes the paused node's return, it was 26, 32 and 27.
+Their worst 10 s p99 was 5.7 to 5.8, from 2.3 to 2.5 before the loss. That scenario has no proxy, so the proxy does not explain the ratio.
+
+## Other options
 
 Commit 49ebaada ran a shortened `customer-zone-loss`, with the loss at second 2 of 13, and the variants alternated. A temporary patch counted the records that took over 10 ms. An asterisk marks a run with the loop trace.
 
