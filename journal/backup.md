@@ -124,16 +124,40 @@ The node in the instance's zone serves a progress round of 3,000 logs in one bur
 
 At the customer's load, 64 uploads, 19 parts of 64 MiB and one receipt per instance make about 90 writes per second. That is a calculation. The confirmations add 32 listings per second, which S3 prices like writes.
 
+## With 40,000 logs and MinIO
+
+One run on a busy machine, with MinIO from conda-forge on loopback, two instances with 2 GiB each, and 8,000 records/s of 1,000 B for five minutes. The counts are MinIO's own.
+
+| Period | PUT/s | LIST/s | GET/s | DELETE/s | Greatest age of the watermark |
+|---|---|---|---|---|---|
+| Seven periods of 30 s without a compaction | 66 | 32 | 192 | 2 | 3.9 s |
+| The 30 s with most of the compaction of all shards | 67 | 48 | 1,247 | 411 | 4.0 s |
+
+The watermark's age was 3.2 s at the median and 3.7 s at p99. The first watermark came 24 s after the start. `verify` passed. A restore of the 40,000 logs was killed just after its first record and repeated, which took 54 s;
+the six logs that were compared had the source's records. The number of uploads does not depend on the logs or the rate, so the customer's load adds only the 19 parts per second of the calculation above.
+
+One compaction thread merged and read back 960 MB in 6.4 to 14 s, with 8 to 11 s of CPU time, on that busy machine. The profile was flat: SHA-256, copies and zstd. An instance that uploads 200 MB/s therefore needs at least two of its up to four threads, and the manual asks for 4 GiB.
+
+## After the independent test
+
+[The test](backup-independent-test.md) lists the findings. These were the choices in their fixes.
+
+| Problem | Chosen | Rejected |
+|---|---|---|
+| A store accepts uploads and loses them | Before each upload and commit, read the timeline and the last upload's manifest. That is the 192 GETs per second above, and at most one upload goes astray | A check only before a commit: by then the chain has a gap. A listing: it is priced like a write. A marker file in the directory store: it misses an older copy |
+| A gap made every time unrestorable | A restore sees each shard up to its first gap, which is a state that the store has had. The caller must name the time | Using that time by default, which would lose the later records without a question. Skipping damaged objects too: a reader cannot tell them from a store's passing fault |
+| A store loses a whole log's history while no instance runs | Stop if the backup has a cursor in a log that the chain lacks | Stopping at any unknown log that starts above 0: an import or a restore creates such logs. The case with no records left stays a limit. A count of uploads in the cluster would close it |
+| A log that was created after the restored time accepted old tokens | Restore it as deleted at sequence 0 | An empty log, which would appear in listings |
+| An instance that alone cannot reach the store kept its shards | It stops polling while all its workers repeat an upload, and the group's poll timeout of 30 intervals moves the shards | A flag that any failed request sets: after failed commits nothing would be repeated, so nothing would clear it |
+
 ## What remains
 
-1. The appends' p99: see [what remains there](reader-bursts.md#what-remains).
-2. Measure with 40,000 and 1,000,000 logs, several instances, and a store with real latency. A progress round queries every idle log, and most snapshot logs are idle. Measure whether compaction keeps up at 200 MB/s per instance.
-3. Done [since](reader-bursts.md#changes): the rounds of the two consumers start together.
-4. Run real processes with wrong clocks. Only the model has them.
-5. Two paths have no test with real processes: the stop after a false `trust-disks`, and a restore that is killed halfway. No test replaces a node while the backup holds records; that relies on R26's own tests.
-6. Bind a base to the chain, for example by a running hash per log, so that a head hash also proves the records that retention keeps.
-7. Every reader and every takeover lists all runs of a shard: 340 more each day at the customer's load. After a few months that needs an index, or keys in descending order.
-8. Retention never removes earlier timelines, the names of deleted logs, or the last receipt of each stopped instance. `read` does not continue into an earlier timeline.
-9. An instance that alone cannot reach the store keeps its shards until its buffers have been full for five minutes.
-10. The reader needs Java 25, because `puffin-restore` does, and its artifact was not tried outside the build. The format has no fuzzer.
-11. An idle backup still writes 64 objects per second.
+1. The appends' p99: see [periodic delivery](periodic-delivery.md).
+2. Measure with 1,000,000 logs, with 40,000 logs at the full rate, and with a store that has real latency. A progress round queries every idle log, and most snapshot logs are idle.
+3. The stop after a false `trust-disks` has no test with real processes. No test replaces a node while the backup holds records; that relies on R26's own tests.
+4. Bind a base to the chain, for example by a running hash per log, so that a head hash also proves the records that retention keeps.
+5. Every reader and every takeover lists all runs of a shard: 340 more each day at the customer's load. After a few months that needs an index, or keys in descending order.
+6. Retention never removes earlier timelines, the names of deleted logs, or the last receipt of each stopped instance. `read` does not continue into an earlier timeline.
+7. `status` and `read` fail at a gap, although a restore can end before it.
+8. The reader needs Java 25, because `puffin-restore` does, and its artifact was not tried outside the build. The format has no fuzzer.
+9. An idle backup still writes 64 objects per second.

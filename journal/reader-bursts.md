@@ -1,3 +1,5 @@
+Superseded in part by [periodic-delivery](periodic-delivery.md): pushes were the largest load, but not the cause of the p99.
+
 # What a backup costs the appends
 
 Topic: consumers. Date: 2027-01-10. Result: The target of 10% is still missed. Spreading the slots over the interval removed the burst of each second, and the p99 is now about 9 ms against 5. Pushes on the append loop are the likely rest.

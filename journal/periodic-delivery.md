@@ -1,0 +1,84 @@
+# Periodic delivery
+
+Topic: consumers. Date: 2027-01-10. Result: RESULT
+
+## Problem
+
+A backup may raise the appends' p99 by 10%. It [rose from about 5 to 9 ms](reader-bursts.md), and pushes took a quarter of the event loop of the node in the instance's zone.
+A backup needs its progress every second, and gains nothing from a push at each commit.
+
+## Floor
+
+At 100,000 records/s of 1,000 B in 3,000 logs, the node in the instance's zone must copy 100 MB/s from its memory tier to a socket, which other threads can do. Its loop must only look up and answer one read per log and second.
+Every node must also answer 2,048 listings and store 1,500 cursors per second. At about 3 us for each, that is 2% of the first loop and 1% of the others.
+Spread evenly over loops that are a third busy, this would add about 2% to a p99 of 4.2 ms, of which 1.5 ms is the network.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Send pushes on a bulk connection | Removes the socket write from the loop, but not the copy, the lookup and the message per record. Not built |
+| The node paces a subscription | A new field and timer. Its phase differs from the progress round's, so it adds up to an interval to the recovery point. Not built |
+| **The progress round drives page reads** | The round already finds each log's committed end. No change of the protocol or the node, and the records arrive just before their progress |
+
+A round must also reach the records that were in flight, because some of them may have been acknowledged. The stream subscribes for those, and cancels at the push that reaches the round's end. An idle log keeps its subscription, which costs nothing.
+
+## Why it is safe
+
+The rule for `SlotProgress` is unchanged: it follows the records, however they arrive. The only new statement is a committed end, which the stream then reads as pages, and a page read trusts its range.
+That end comes from a quorum's commit positions in one segment, which the round has shown to be open throughout (R15, R26). The stream accepts it only if its own view has the same open segment.
+Otherwise it could read a closed segment beyond its end, where a replica may hold an uncommitted record. Without that comparison, `periodicDeliveryReadsNoUncommittedRecordOfAClosedSegment` receives such a record.
+
+One unavailable log blocks its slot's next round, and one unavailable partition blocks all rounds. A slot whose round is 3 s late therefore returns to pushes, as does every restarted tail.
+`RandomConsumerGroupTest` passed 360 further seeds with periodic delivery.
+
+## Method
+
+```sh
+TMPDIR=/dev/shm bench/run-scenario backup --skip-restore --zone-rtt 1500us --node-capacity 8GiB --phase-seconds 8 --instance-cores 8 --no-idle-consumer
+```
+
+All runs used an otherwise idle 32-core VM, whose memory had been touched once, and loop traces. The script that sums those is in the commit "Experiment: sum the loop traces of the backup benchmark".
+The earlier entry's idle consumer held every record, so the nodes never released one. Without it, the benchmark includes what holding and releasing cost, but no cursor samples.
+The main branch had also become faster: a node's loop used 34% of a core without a backup.
+
+## First series
+
+| Variant | p99 before, during and after, ms | Added CPU time of the three loops, % of a core | Steal, s |
+|---|---|---|---|
+| Pushes | 4.24, **4.53**, 4.14 | 25.5, 8.3, 7.5 | 0.4 |
+| Periodic delivery | 4.26, **4.98**, 4.08 | 11.6, 6.6, 8.1 | 0.6 |
+| Periodic delivery | 13.9, **13.6**, 8.2 | 14.6, 3.1, 3.7 | 253 |
+| With batched reads from memory | 4.29, **4.84**, 4.07 | 7.6, 4.9, 4.8 | 0.4 |
+| With batched reads from memory | 4.87, **4.85**, 3.97 | 11.0, 7.0, 5.6 | 70 |
+| The same, with the idle consumer | 7.71, **7.89**, 6.09 | 6.8, 0.3, 1.0 | 0.3 |
+
+**The earlier entry's guess, and mine, was wrong.** Periodic delivery halved the load on the first loop, and the instance's from 1.5 to 1.0 cores, but its p99 was worse than with pushes.
+Pushes are many small tasks on one voter. A round is a burst on all voters, 16 times a second, and now ended with a burst of 190 reads. The p99 follows the bursts, not the mean load.
+
+## Changes
+
+| Change | Reason, and gain by itself |
+|---|---|
+| Periodic delivery | See the first series |
+| Held segments take turns once a second, and without a cap their scan pauses for 5 ms per segment | An owner truncates its latest records, so a consumer that keeps up holds every recently truncated segment. At half the load on a busy machine, the releaser and the scan took about 5.5% of each loop before, and about 1.5% afterwards. Both series include it |
+| A round keeps 4 listings in flight, or a sixteenth of its partitions | Spreads the listings, and the reads that follow them, over about 27 ms of each phase of 62 ms |
+| With periodic delivery, cursors are flushed after 50 ms | The delay of up to 1 s had collected the phases' commits into one burst of about 500 partitions. Each log is still committed every other second |
+| *Reverted:* a replay's reads from memory share one task (the commit "Experiment: batch a replay's reads from memory, and select pushes by a property") | About 0.1 ms and up to 4% of the first loop, in two runs against one. That is too little evidence for a change to every takeover's replay |
+
+SECOND
+
+## The catch-up
+
+The first series also ran `PUFFIN_CONFIG_STORAGE_CACHE_SIZE=256MiB bench/run-scenario catch_up --group --rate 50000 --backlog-seconds 28`, whose consumer receives pushes once a log is current.
+
+| Storage | MB/s | p99 before and during, ms | Steal, s |
+|---|---|---|---|
+| One disk for three nodes | 486 | 4.19, **6.44** | 0.6 |
+| One disk for three nodes | 523 | 4.39, **9.83** | 253 |
+| tmpfs, with batched reads | 684 | 2.79, **5.99** | 0.4 |
+| tmpfs, with batched reads | 396 | 9.99, **21.0** | 70 |
+
+The floor is no rise at all: the reads go to one zone, and the other two form a quorum. The p99 doubles on tmpfs too, so the shared disk is not the only cause, as [the earlier entry](consumer-catch-up.md) supposed.
+In the quiet run on tmpfs, the slowest appends gained 1.9 ms before they left the client, 0.9 ms in the network stage, and 0.2 ms in the nodes' stages. The writer does no work for a catch-up, so that points to the shared machine.
+The consumer's cold JVM used five cores, and the nodes were probably compiling their read path, because a catch-up lasts only 3 s.
