@@ -1,6 +1,6 @@
 # Periodic delivery
 
-Topic: consumers. Date: 2027-01-10. Result: RESULT
+Topic: consumers. Date: 2027-01-10. Result: On a quiet host, a backup now adds 2% to the appends' p99. A catch-up still adds 47% to 89%, and a first copy doubles it.
 
 ## Problem
 
@@ -66,7 +66,25 @@ Pushes are many small tasks on one voter. A round is a burst on all voters, 16 t
 | With periodic delivery, cursors are flushed after 50 ms | The delay of up to 1 s had collected the phases' commits into one burst of about 500 partitions. Each log is still committed every other second |
 | *Reverted:* a replay's reads from memory share one task (the commit "Experiment: batch a replay's reads from memory, and select pushes by a property") | About 0.1 ms and up to 4% of the first loop, in two runs against one. That is too little evidence for a change to every takeover's replay |
 
-SECOND
+## Second series
+
+It alternated the final version with pushes and unpaced listings, in phases of 7 s.
+
+| Variant | p99 before, during and after, ms | Against the mean of before and after | Added CPU time of the three loops, % of a core | Steal, s |
+|---|---|---|---|---|
+| Pushes | 4.75, **4.24**, 3.95 | -3% | 25.4, 7.2, 6.6 | 0.4 |
+| Pushes | 3.95, **4.29**, 3.76 | +11% | 28.3, 7.6, 7.0 | 0.2 |
+| Pushes | 4.26, **61.6**, 21.5 | The host became busy | 27.5, 7.8, 8.0 | 30 |
+| Final | 4.09, **4.02**, 3.77 | +2% | 13.5, 7.7, 8.2 | 0.5 |
+| Final | 4.17, **4.07**, 3.78 | +2% | 15.3, 9.2, 8.2 | 1.0 |
+| Final | 5.10, **36.0**, 36.5 | The host became busy | 21.6, 5.8, 6.5 | 150 |
+
+The two quiet runs meet the target, also against the later phase alone (7% and 8%). The third shows nothing, because its p99 stayed as high after the backup had stopped.
+The two kinds of pacing together took about 0.9 ms off the first series' p99; I did not measure them apart. Against pushes, the gain is only 0.2 ms and half of the first loop's load.
+Most of the change from the earlier entry's 9 ms therefore has other causes: the faster main branch, memory that was touched in advance, and no idle consumer. The final version was not run with that consumer, whose cursors the backup samples.
+
+The loops' CPU time is seven to eight times the floor. On the first loop, starting the reads takes 4% of a core, the handoff to the socket thread 2.4%, and socket calls 4%. On the others, listings take 1.8% and socket calls 3.5%.
+The first copy, at 365 and 414 MB/s, raised the p99 to 8.7 and 8.5 ms.
 
 ## The catch-up
 
@@ -79,6 +97,15 @@ The first series also ran `PUFFIN_CONFIG_STORAGE_CACHE_SIZE=256MiB bench/run-sce
 | tmpfs, with batched reads | 684 | 2.79, **5.99** | 0.4 |
 | tmpfs, with batched reads | 396 | 9.99, **21.0** | 70 |
 
-The floor is no rise at all: the reads go to one zone, and the other two form a quorum. The p99 doubles on tmpfs too, so the shared disk is not the only cause, as [the earlier entry](consumer-catch-up.md) supposed.
+The second series added `--consumer-cores 8`, on the disk: 457, 537 and 522 MB/s, with a p99 of 3.91, 4.15 and 4.67 ms before, and **6.87, 6.09 and 8.81** ms during the catch-up. The third run had the busy host.
+In the two quiet runs, only the slowest appends' stages `node_queue` and `disk` grew.
+
+**The catch-up meets its rate and misses the p99.** The floor is no rise at all: the reads go to one zone, and the other two form a quorum. The p99 doubles on tmpfs too, so the shared disk is not the only cause, as [the earlier entry](consumer-catch-up.md) supposed.
 In the quiet run on tmpfs, the slowest appends gained 1.9 ms before they left the client, 0.9 ms in the network stage, and 0.2 ms in the nodes' stages. The writer does no work for a catch-up, so that points to the shared machine.
 The consumer's cold JVM used five cores, and the nodes were probably compiling their read path, because a catch-up lasts only 3 s.
+
+## What remains
+
+1. Measure a catch-up of a minute, with a disk per node and the consumer on another machine. If the p99 still rises, let a node slow its replay reads while its journal writes take long, as repair does. That was not built.
+2. Compare the batched reads from memory again, with replays. They address the largest item on the first loop.
+3. Repeat the final version with the idle consumer, and for a third quiet run.
