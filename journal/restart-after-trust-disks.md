@@ -1,6 +1,6 @@
 # A restart soon after `trust-disks` waits again for the lost node
 
-2027-01-09. Fixed on 2027-01-10 by the [loss flag](#the-loss-flag).
+2027-01-09. Partly fixed on 2027-01-10 by the [loss flag](#the-loss-flag). Its safety argument had [a gap](second-reading-0.4.md#the-loss-flag-lost-records), so the flag now ends when all zones vote.
 
 **Found by** an independent tester (a model), core part, in 1 of 9 rounds. All nodes were killed 0.5 s after `trust-disks` had given up a1. After their start, 512 partitions reported `SOURCE_MISSING` for a1,
 and health asked for a second `trust-disks`. No record was lost.

@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R20: the joins after {@code trust-disks} has marked the missing voter of zone A as lost. */
 @Tag("slow")
@@ -78,6 +81,56 @@ class LostMemberScenarioTest extends Scenario {
     commitRecords(writer, RECORD_COUNT);
   }
 
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R21: the last join erases the loss of a node that stays in the commit set",
+      withExceptions = AssertionError.class)
+  void partitionResumesAfterARestartBetweenTheLastJoinAndTheBarrier() {
+    SimulatedNode missing = restartClusterWithoutVoterOfZoneA();
+    Runnable resumeBarriers = joinAllZonesWithoutABarrier(missing);
+
+    cluster.listNodes().stream().filter(SimulatedNode::isUp).forEach(SimulatedNode::losePower);
+    resumeBarriers.run();
+    cluster.listNodes().stream().filter(node -> node != missing).forEach(SimulatedNode::start);
+    runMillis(15_000);
+
+    assertThat(String.valueOf(cluster.getOperator().findHealthProblem()))
+        .doesNotContain("SOURCE_MISSING");
+  }
+
+  /** Health has succeeded since the loss in zone A, so a rollback in zone B is tolerated. */
+  @RepeatedTest(SEED_COUNT)
+  void joinWaitsForAReplacedLostMemberThatHasRejoinedInALostHistory() {
+    SimulatedNode replaced = restartClusterWithoutVoterOfZoneA();
+    Runnable resumeBarriers = joinAllZonesWithoutABarrier(replaced);
+    replaced.wipeDisk();
+    replaced.start();
+    runMillis(3000);
+    assertThat(cluster.getOperator().findHealthProblem()).isNull();
+
+    cluster.moveVoter(0, replaced);
+    var backup = cluster.getMetadata().copyValues();
+    var snapshot = getVoter(ZONE_B).getDisk().createSnapshot();
+    waitUntil(() -> getVoter(ZONE_A) == replaced && getMember(ZONE_A).isVoter());
+    cluster.listNodes().stream()
+        .filter(node -> node != replaced && node != getVoter(ZONE_B))
+        .forEach(SimulatedNode::losePower);
+    commitRecords(writer, RECORD_COUNT);
+    killClient(writer.getClient());
+    replaced.losePower();
+    getVoter(ZONE_B).rollBackDisk(snapshot);
+    cluster.restoreMetadata(backup);
+    resumeBarriers.run();
+    cluster.listNodes().stream().filter(node -> node != replaced).forEach(SimulatedNode::start);
+    runMillis(15_000);
+
+    assertThat(cluster.getState().getMembership(0).countVoters()).isZero();
+    replaced.start();
+    waitUntil(cluster::hasAllVoters);
+    assertThat(openWriter().getSettledEndSequence()).isEqualTo(2 * RECORD_COUNT);
+  }
+
   @RepeatedTest(1)
   void stateOfFeatureLevel5HasNoLostEntry() {
     SimulatedNode missing = restartClusterWithoutVoterOfZoneA();
@@ -103,6 +156,20 @@ class LostMemberScenarioTest extends Scenario {
     runMillis(15_000);
     assertThat(cluster.getOperator().findHealthProblem()).contains("SOURCE_MISSING");
     return missing;
+  }
+
+  /** Keeps {@code missing} in the commit set until the returned task runs. */
+  private Runnable joinAllZonesWithoutABarrier(SimulatedNode missing) {
+    Runnable resumeBarriers =
+        dropMessages(
+            matchType(MessageType.JOIN_READ)
+                .and(delivery -> getMember(delivery.sender().getHost().zoneIndex()).isVoter()));
+    Runnable resumeJoins = suspendJoins(ZONE_C);
+    trustRunningNodes(missing);
+    waitUntil(() -> getMember(ZONE_A).isVoter() && getMember(ZONE_B).isVoter());
+    resumeJoins.run();
+    waitUntil(() -> getMember(ZONE_C).isVoter());
+    return resumeBarriers;
   }
 
   /** Drops the reads of the zones' joiners until the returned task runs. */

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.api.parallel.Resources;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Constant takeovers keep the replicas of a node within its limit. */
 @Tag("slow")
@@ -228,6 +229,47 @@ class ReplicaLimitScenarioTest extends ConsumerScenario {
       sendRecords(open.getValue(), 1);
       runMillis(2100);
     }
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "A node counts only its own segments, so it accepts a record that its peers refuse",
+      withExceptions = AssertionError.class)
+  void queryCompletesIfOnlyTheNodeWithoutEarlierSegmentsAcceptsARecord() {
+    startLimitedCluster(Duration.ofSeconds(1));
+    expectsProgress = false;
+    for (int index = 0; index < 52; index++) {
+      LogHistory filler = cluster.getOracle().getLog("filler" + index);
+      commitRecords(waitForValue(client.openWriter(filler, 0)), 1);
+    }
+    // Zone A misses the first segment, like a node that is no member of its partition.
+    dropMessages(matchType(MessageType.SYNCHRONIZE));
+    Runnable reconnectZone = disconnect(client, ZONE_A);
+    SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
+    commitRecords(writer, 1);
+    writer.rollSegment(0);
+    runMillis(1000);
+    for (int zoneIndex : new int[] {ZONE_B, ZONE_C}) {
+      SimulatedNode node = getVoter(zoneIndex);
+      // A usage of 1.08 is above the margin of relays, and below the refusal of segments.
+      double usedCount = node.getGauges().replicaLimitUsedRatio() * MAX_REPLICA_COUNT;
+      node.setMaxReplicaCount((long) (usedCount / 1.08));
+      node.crash();
+      node.start();
+      runMillis(5000);
+    }
+    reconnectZone.run();
+    runMillis(5000);
+    sendRecords(writer, 1);
+    runMillis(1000);
+    SimulatedClient reader = startClient();
+    disconnect(reader, ZONE_C);
+
+    Operation<?> query = reader.getRange(log);
+    waitUntil(query::isDone);
+
+    assertThat(query.isSuccessful()).isTrue();
   }
 
   @RepeatedTest(2)

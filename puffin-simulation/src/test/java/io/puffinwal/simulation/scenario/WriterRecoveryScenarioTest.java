@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R29: a writer without a clone recovers after the loss of all its connections. */
 class WriterRecoveryScenarioTest extends Scenario {
@@ -163,6 +164,20 @@ class WriterRecoveryScenarioTest extends Scenario {
           () -> appends.stream().allMatch(AppendHistory::isAcknowledged), Duration.ofSeconds(40));
       assertThat(appends).as("seed=%d", seed).allMatch(AppendHistory::isAcknowledged);
     }
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value =
+          "R15: a truncated segment counts toward the replica limit until its tombstone expires",
+      withExceptions = AssertionError.class)
+  void truncationsEndEveryWaitWithinTheOperationTimeout() {
+    List<AppendHistory> appends = truncateLogsAfterRepeatedLosses();
+
+    runMillis(10_000);
+
+    assertThat(appends).allMatch(AppendHistory::isAcknowledged);
   }
 
   /** Returns the appends that are pending at the replica limit. */
