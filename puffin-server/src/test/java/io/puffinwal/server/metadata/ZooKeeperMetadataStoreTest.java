@@ -182,6 +182,36 @@ class ZooKeeperMetadataStoreTest {
   }
 
   @Test
+  void keepsChrootSecretAndWatchInTheNextSession() throws Exception {
+    try (var otherClient = openOtherClient()) {
+      otherClient.create().forPath("/payments");
+    }
+    Path secretFile = Files.writeString(secretDirectory.resolve("secret"), SECRET);
+    try (var proxy = new ResponseDroppingProxy(server.getConnectString());
+        var store = openChrootStore(proxy.getConnectString(), secretFile);
+        var writer = openChrootStore(server.getConnectString(), secretFile)) {
+      BlockingQueue<Integer> versions = new LinkedBlockingQueue<>();
+      store.watch(KEY, value -> versions.add(value.version()));
+      writeValue(writer, readValue(writer), 1);
+      assertThat(versions.take()).isZero();
+
+      proxy.dropResponses();
+      writeValue(writer, createValue(1, 0), 2);
+      proxy.waitForNewSession();
+      proxy.resetConnections();
+
+      assertThat(versions.take()).isEqualTo(1);
+      assertThat(writeValue(store, createValue(2, 1), 3)).isEqualTo(WriteResult.SUCCESS);
+      assertThat(versions.take()).isEqualTo(2);
+    }
+  }
+
+  private static ZooKeeperMetadataStore openChrootStore(String connectString, Path secretFile) {
+    return ZooKeeperMetadataStore.open(
+        new ZooKeeperSettings(connectString + "/payments", null, secretFile), Runnable::run);
+  }
+
+  @Test
   void answersDuringOutageAndWatchesAfterIt() throws Exception {
     server.stop();
     try (var store = openStore(server.getConnectString())) {

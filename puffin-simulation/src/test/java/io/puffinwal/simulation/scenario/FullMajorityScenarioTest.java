@@ -2,6 +2,7 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.MessageType;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Tag;
 
 /**
@@ -89,6 +91,77 @@ class FullMajorityScenarioTest extends Scenario {
     assertThat(writer.getPendingCount()).isZero();
     addSpace();
     assertThat(openWriter().getSettledEndSequence()).isEqualTo(1 + acknowledgedCount);
+  }
+
+  /** The recovery does not reach zone A, which stores the first record and serves a later tail. */
+  @RepeatedTest(SEED_COUNT)
+  void recordThatADeletionRejectsStaysUnreadableAtItsOnlyHolder() {
+    SimulatedWriter writer = fillZonesBAndC();
+    List<AppendHistory> appends = sendRecords(writer, 3);
+    waitUntil(() -> storesRecord(getVoter(ZONE_A), appends.getFirst()));
+    Runnable reconnectZone = isolateZone(ZONE_A);
+
+    waitForValue(writer.deleteLog());
+
+    assertThat(appends).allMatch(append -> append.getOutcome() == AppendOutcome.ABSENT);
+    assertThat(storesRecord(getVoter(ZONE_A), appends.getFirst())).isTrue();
+    addSpace();
+    reconnectZone.run();
+    SimulatedClient reader = startClient();
+    disconnect(reader, ZONE_C);
+    RecordStream tail = reader.tailRecords(log, 1);
+    runMillis(5000);
+    assertThat(tail.getNextSequence()).isEqualTo(1);
+    assertThat(waitForValue(startClient().resolveAppend(appends.getFirst())))
+        .isEqualTo(AppendOutcome.ABSENT);
+    assertThat(openWriter().getSettledEndSequence()).isEqualTo(1);
+  }
+
+  /** A consumer delays the deletion beyond its recovery, and the nodes then have space again. */
+  @RepeatedTest(SEED_COUNT)
+  void deletionThatFailsAfterItsRecoverySendsNoRefusedRecord() {
+    SimulatedWriter writer = fillZonesBAndC();
+    waitForValue(
+        startClient().openConsumer(cluster.getOracle().getConsumer("feed", "ledger"), _ -> {}));
+    disconnect(writer.getClient(), ZONE_A);
+    List<AppendHistory> appends = sendRecords(writer, 3);
+    Operation<Long> deletion = writer.deleteLog();
+    // More than half of the default operation timeout.
+    runMillis(6000);
+
+    addSpace();
+    waitUntil(deletion::isDone);
+
+    assertThat(deletion.isSuccessful()).isFalse();
+    assertThat(openWriter().getSettledEndSequence()).isEqualTo(1);
+    assertThat(waitForValue(startClient().resolveAppend(appends.getLast())))
+        .isEqualTo(AppendOutcome.ABSENT);
+  }
+
+  /** The oracle compares each outcome with the log that the successor settles. */
+  @RepeatedTest(20)
+  void successorThatRacesADeletionSettlesNoRejectedRecord(RepetitionInfo repetition) {
+    SimulatedWriter writer = fillZonesBAndC();
+    List<AppendHistory> appends = sendRecords(writer, 3);
+    SimulatedClient successor = startClient();
+    waitForValue(successor.describeLog(cluster.getOracle().getLog("filler")));
+    disconnect(writer.getClient(), ZONE_A);
+    Operation<Long> deletion = writer.deleteLog();
+    // The recovery starts after half of the default operation timeout.
+    runMillis(4990 + 2L * repetition.getCurrentRepetition());
+
+    Operation<SimulatedWriter> open = successor.openWriter(log, 0);
+    addSpace();
+    long settledEnd = waitForValue(open).getSettledEndSequence();
+
+    waitUntil(() -> deletion.isDone() && writer.getPendingCount() == 0);
+    assertThat(appends)
+        .allMatch(
+            append ->
+                append.getOutcome()
+                    == (append.getSequence() < settledEnd
+                        ? AppendOutcome.COMMITTED
+                        : AppendOutcome.ABSENT));
   }
 
   @RepeatedTest(SEED_COUNT)

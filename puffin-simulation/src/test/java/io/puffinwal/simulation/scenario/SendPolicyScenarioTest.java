@@ -80,6 +80,56 @@ class SendPolicyScenarioTest extends Scenario {
         .containsAll(timelySequences.subList(0, timelySequences.size() - 20));
   }
 
+  /** No later frame reveals the gap, because the stream holds its further records. */
+  @RepeatedTest(SEED_COUNT)
+  void sendsHeldRecordsAfterAMajorityHasLostTheStalledFrame() {
+    assertHeldRecordsCommitAfterDropping(
+        matchSender(client)
+            .and(matchType(MessageType.APPEND))
+            .and(matchReceiverZones(ZONE_B, ZONE_C)));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void sendsHeldRecordsAfterAMajorityOfAcknowledgementsWasLost() {
+    assertHeldRecordsCommitAfterDropping(
+        delivery ->
+            delivery.message() instanceof FrameAck
+                && delivery.sender().getHost().zoneIndex() != ZONE_A);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void sendsHeldRecordsAfterTheOnlyAcknowledgingVoterHasFailed() {
+    Runnable stopDropping =
+        dropMessages(matchType(MessageType.APPEND).and(matchReceiverZones(ZONE_B, ZONE_C)));
+    Runnable resumeRepair = suspendRepair();
+    sendRecords(writer, 1);
+    runMillis(500);
+    List<AppendHistory> appends = sendRecords(writer, 10);
+    writer.rollSegment(0);
+    getVoter(ZONE_A).losePower();
+    runMillis(5000);
+
+    stopDropping.run();
+    resumeRepair.run();
+
+    runMillis(3000);
+    assertThat(appends).allMatch(AppendHistory::isAcknowledged);
+  }
+
+  private void assertHeldRecordsCommitAfterDropping(Predicate<Delivery> filter) {
+    Runnable stopDropping = dropMessages(filter);
+    sendRecords(writer, 1);
+    runMillis(500);
+    List<AppendHistory> appends = sendRecords(writer, 10);
+    runMillis(20_000);
+    assertThat(appends).noneMatch(append -> storesRecord(getVoter(ZONE_A), append));
+
+    stopDropping.run();
+
+    runMillis(3000);
+    assertThat(appends).allMatch(AppendHistory::isAcknowledged);
+  }
+
   @RepeatedTest(SEED_COUNT)
   void flushesOncePerTickWhileNoVoterAnswers() {
     List<SimulatedNode> pausedNodes = List.of(getVoter(ZONE_B), getVoter(ZONE_C));
