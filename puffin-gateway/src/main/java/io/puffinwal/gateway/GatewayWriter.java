@@ -8,6 +8,7 @@ import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.RequestRefusedException;
+import io.puffinwal.client.StorageFullException;
 import io.puffinwal.gateway.v1.Append;
 import io.puffinwal.gateway.v1.WriterOpened;
 import io.puffinwal.gateway.v1.WriterProgress;
@@ -16,8 +17,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatewayWriter {
   static final int WINDOW_BYTES = 4 << 20;
+
+  private static final Executor STORAGE_CHECK_TIMER =
+      CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Runnable::run);
   static final int RECORD_OVERHEAD_BYTES = 128;
 
   /** An append without its message's unknown fields, which the cost would omit. */
@@ -63,6 +70,10 @@ final class GatewayWriter {
   private @Nullable Throwable stopCause;
 
   private boolean hasTerminated;
+  private boolean isStorageCheckScheduled;
+
+  /** What the last progress reported. */
+  private boolean wasStorageFull;
 
   GatewayWriter(
       long id,
@@ -149,9 +160,12 @@ final class GatewayWriter {
             .setWriterId(id)
             .setCommittedEndSequence(committedEndSequence)
             .setLastTimestampMillis(writer.getLastTimestampMillis());
-    if (backpressure != null) {
-      progress.setBackpressure(Failures.encodeFailure(backpressure));
-    }
+    Optional<StorageFullException> storageCause = writer.getStorageFullCause();
+    wasStorageFull = storageCause.isPresent();
+    storageCause
+        .map(BackpressureException.class::cast)
+        .or(() -> Optional.ofNullable(backpressure))
+        .ifPresent(cause -> progress.setBackpressure(Failures.encodeFailure(cause)));
     if (hasTerminated && pendingAppendCount == 0) {
       progress.setStop(
           WriterStop.newBuilder()
@@ -201,7 +215,27 @@ final class GatewayWriter {
     pendingAppendCount++;
     submittedBytes += costBytes;
     onHeldBytesChange.accept(costBytes);
+    scheduleStorageCheck();
     return true;
+  }
+
+  /**
+   * A caller whose window is full sends no append whose refusal would reveal full storage. An
+   * append costs little more than half of the window, so a quarter is safely below that state.
+   */
+  private void scheduleStorageCheck() {
+    if (!isStorageCheckScheduled && submittedBytes > WINDOW_BYTES / 4) {
+      isStorageCheckScheduled = true;
+      STORAGE_CHECK_TIMER.execute(() -> tracker.executeTask(this::checkStorage));
+    }
+  }
+
+  private void checkStorage() {
+    isStorageCheckScheduled = false;
+    if (writer.isStorageFull() != wasStorageFull && stopCause == null) {
+      onChange.accept(this);
+    }
+    scheduleStorageCheck();
   }
 
   private void queueAppend(Submission append) {
