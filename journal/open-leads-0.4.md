@@ -15,3 +15,4 @@ Topic: verification. Date: 2027-01-10. Result: What models' reviews and tests su
 - **One of 835,000 truncations failed with 300 nodes.** The workload closes or fences writers without waiting for their truncations. Assuming 4 ms per truncation, its rate of takeovers predicts 0.7 failures. A run with six nodes and 1,000 times as many takeovers per log
   had 6 in 14,450, all `ClosedException`. The large run did not record the exception, and was not repeated.
 - **A scenario starved the nodes that it observed.** Its condition called `isReady` after every event, which read a node's clock, and the simulator charges for that. Nodes then fell silent for seconds. `isReady` no longer reads the clock.
+- With all disks limited and five times the load, the controller replaced healthy nodes as slow, [once](hour-of-stress.md).

@@ -48,9 +48,10 @@ Six servers, nine writers, 108,000 records/s and 20 s of warm-up, with one run e
 | The 6 s after its return | 4.4 | 77 | |
 | Until that zone's logs are writable | 217 | 4,817 | |
 | `loopback-slow-disk`: one slow disk, and four pauses of 0.3 s in another zone | 4.1; 4.9 | 5.6; 74 | 55; 100 |
-| Two nodes restart, 12 s apart | 7.4 over the 27 s | Not measured | 139 |
+| Two nodes restart, 12 s apart: the worst 10 s of three later, alternating runs | 46, 5.7, 5.7 | 173, 241, 73 | 369, 37, 0; 89, 327, 44 |
 
-The first two meet the target by far more than the host's noise. BookKeeper's seconds with a pause had a p99 of 100 ms, which is two of the slow disk's writes, so the slow bookie was still in its ensembles.
+The restarts used `loopback-steady --nodes-per-zone 2 --processes 9 --logs 3600 --rate 108000 --warm-up 20s --duration 30s --fault stop:a1@3+0 --fault stop:b1@15+0`. Our worst run is below BookKeeper's best.
+All three meet the target by far more than the host's noise. BookKeeper's seconds with a pause had a p99 of 100 ms, which is two of the slow disk's writes, so the slow bookie was still in its ensembles.
 
 ## What sets the p99
 

@@ -3,6 +3,7 @@
 import re
 import subprocess
 import sys
+import time
 import urllib.request
 
 import pytest
@@ -10,7 +11,7 @@ from processes import PUFFIN, TIMEOUT_SECONDS, Cluster, Gateway, find_free_addre
 
 import puffinwal
 
-RULES = """quotas: [{logPrefix: analytics/, maxSpaceShare: 2%}]
+RULES = """quotas: [{logPrefix: analytics/, maxSpaceShare: 2%}, {logPrefix: reports/, maxSpaceShare: 2%}]
 access:
   - {principal: fraud, right: write, logPrefix: fraud/}
 """
@@ -107,6 +108,19 @@ def test_quota_refuses_only_its_own_logs(small_client, log_name):
     error = wait_until(lambda: find_storage_error(writer))
     assert (type(error), error.log_prefix) == (puffinwal.QuotaExceededError, "analytics/")
     assert small_client.open_writer(log_name).append_record(b"first", TIMEOUT_SECONDS) == 0
+
+
+def test_caller_with_a_full_window_learns_of_a_quota(small_cluster, small_client, log_name):
+    writer = small_client.open_writer("reports/" + log_name)
+    other_writer = small_client.open_writer("reports/other-" + log_name)
+    wait_until(lambda: find_storage_error(other_writer))
+    with pause_processes(small_cluster.list_pids("a", "b", "c")):
+        for _ in range(3):
+            writer.submit_record(bytes(1 << 20))
+        with pytest.raises(puffinwal.QueueFullError):
+            writer.submit_record(bytes(1 << 20))
+        time.sleep(1)  # The length of the fault, in which the gateway submits the records.
+    assert wait_until(lambda: find_storage_error(writer)).log_prefix == "reports/"
 
 
 def test_full_storage_refuses_appends_until_a_truncation(small_client, log_name):

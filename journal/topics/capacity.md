@@ -30,3 +30,8 @@
 | [even-overload](../even-overload.md) | 2027-01-10 | The collapse under CPU overload was starved compaction. It now has priority, and appends wait for it. A busy disk is no longer taken for a faulty one | Holds |
 | [fair-flows](../fair-flows.md) | 2027-01-10 | Beside a principal without a backlog, a heavy one keeps only a millisecond or one frame in the journal | Holds |
 | [quotas](../quotas.md) | 2027-01-10 | Each node limits a prefix's space, logs and rate by itself, and refuses like a full node | Holds |
+| [full-substitutes](../full-substitutes.md) | 2027-01-10 | It stays so. A zone that lacks the space cannot store every record, and the full substitute already admits as much as its space permits | Holds |
+| [leaking-flow-window](../leaking-flow-window.md) | 2027-01-10 | Beside a principal without a backlog, a group commit holds one bulk frame of at most 128 KiB, instead of two frames and at times several MiB | Holds |
+| [quorum-heap](../quorum-heap.md) | 2027-01-10 | Voters announce their heap usage and refuse what no quorum has heap for, and tombstones expire six times as fast while they block a node | Holds |
+| [recovery-from-cpu-overload](../recovery-from-cpu-overload.md) | 2027-01-10 | The takeovers of 6 to 11 s return only when other processes take the nodes' cores. The backlog needs 20 to 39 s to drain, where 20 s is the floor. Nothing was changed | Holds |
+| [starved-nodes](../starved-nodes.md) | 2027-01-10 | Nodes report their queue delay to writers again. With a zone down, the simulated p99 falls from 146-256 ms to 7 ms. A writer that is starved itself no longer blames a node | Holds |

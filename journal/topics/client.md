@@ -46,3 +46,7 @@
 | [unsent-appends](../unsent-appends.md) | 2027-01-10 | An accepted append is rejected only with a proof from the log, so no copy of a process rejects what another commits | Holds |
 | [forwarding](../forwarding.md) | 2027-01-10 | A writer has 9 connections at 300 nodes instead of about 300. A forwarded mass takeover is three times slower, so forwarding starts above 16 nodes per zone | Holds |
 | [gateway](../gateway.md) | 2027-01-10 | The caller assigns sequences and the gateway reports two sequences per writer, so a gateway can die at any time | Holds |
+| [deletion-with-refused-appends](../deletion-with-refused-appends.md) | 2027-01-10 | After half of the operation timeout, `deleteLog` settles the refused appends by a recovery, and deletes the log without them | Holds |
+| [gateway-full-window](../gateway-full-window.md) | 2027-01-10 | The gateway checks a writer's storage every 200 ms while over a quarter of its window is pending | Holds |
+| [gateway-memory](../gateway-memory.md) | 2027-01-10 | One budget covers all callers, and the connection that holds the most pays when it is exceeded | Holds |
+| [gateway-speed](../gateway-speed.md) | 2027-01-10 | Three targets are met. Python's appends missed theirs, and are now twice as fast, but not measured again on an idle machine | Holds |

@@ -40,3 +40,5 @@
 | [consumer-changes](../consumer-changes.md) | 2027-01-10 | Changes are derived from committed state, and two batched quorum reads per round prove that a slot is complete | Holds |
 | [consumer-groups](../consumer-groups.md) | 2027-01-10 | An owner group assigns 64 hash slots to one consumer per process, and no cursor needs fencing | Holds |
 | [late-pings-and-subscriptions](../late-pings-and-subscriptions.md) | 2027-01-10 | A connection tolerates a longer silence after each loss of its subscriptions, which ends a feedback loop | Holds |
+| [periodic-delivery](../periodic-delivery.md) | 2027-01-10 | On a quiet host, a backup now adds 2% to the appends' p99. A catch-up still adds 47% to 89%, and a first copy doubles it | Holds |
+| [reader-bursts](../reader-bursts.md) | 2027-01-10 | The target of 10% is still missed. Spreading the slots over the interval removed the burst of each second, and the p99 is now about 9 ms against 5. Pushes on the append loop are the likely rest | Holds |

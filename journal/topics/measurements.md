@@ -26,3 +26,6 @@
 | [nine-nodes](../nine-nodes.md) | 2027-01-10 | Not decided. The replay now takes 5 s, standbys make all logs ready in 1.7 s, and every variant misses 15 ms on hosts whose probe misses it too | Holds |
 | [zone-loss-remainder](../zone-loss-remainder.md) | 2027-01-10 | The target of 15 ms is not met: the median is 16.2. The rest is the takeover's first half second and the commits' wait for the new state. G1 stays | Holds |
 | [zone-proxy](../zone-proxy.md) | 2027-01-10 | On event loops the proxy adds 0.4 ms instead of 0.55, has half the p99.9, and uses 1.9 cores instead of 5 to 7 | Holds |
+| [constant-cost](../constant-cost.md) | 2027-01-10 | Yes: 1.01 times on the nodes and 1.05 in the library, at 2.16 million records/s. Writers whose hosts withheld half their cores failed appends at both sizes | Holds |
+| [steady-tail-beside-bookkeeper](../steady-tail-beside-bookkeeper.md) | 2027-01-10 | A record costs 30% of BookKeeper's CPU time, and the p99 through a zone loss or a slow disk is under a tenth of its. On a quiet host the steady p99 is 0.65 of its, and the p99.9 0.85, so the target of half is missed | Holds |
+| [zone-loss-first-second](../zone-loss-first-second.md) | 2027-01-10 | Removing four stalls of every writer halved the first second's p99. The worst 10 s p99 of 10.7 ms meets 15 ms, as the earlier code does on a quiet host, but is twice the p99 before the loss, against a target of 1.5 times. G1 and the sliced responses stay | Holds |

@@ -47,3 +47,6 @@
 | [slow-condition-after-recovery](../slow-condition-after-recovery.md) | 2027-01-10 | A node that has a normal latency under a normal load loses its `SLOW` condition after about 6 s, instead of 120 s | Holds |
 | [control-tasks](../control-tasks.md) | 2027-01-10 | Planning and the state's codec run on other threads, and the loops visit only changed partitions, mostly in slices. The nodes' stalls in a zone loss fell from 420-680 ms to 0-25 | Holds |
 | [voters-that-peers-report](../voters-that-peers-report.md) | 2027-01-10 | Peers report a voter that fails their repair requests, and the controller removes it for three tombstone generations. R15 is unchanged | Holds |
+| [commits-ahead-of-the-state](../commits-ahead-of-the-state.md) | 2027-01-10 | A writer counts the acknowledgements of voters that agree with each other, even if it lacks their state. No format changed | Holds |
+| [lost-zookeeper-session](../lost-zookeeper-session.md) | 2027-01-10 | A race in Curator left its connection flag false. The connection state now belongs to each handle, and Curator is only a test dependency | Holds |
+| [second-loss](../second-loss.md) | 2027-01-10 | The target of 1.5 s is met. The longest wait is 1.11 to 1.24 s, from 1.47 to 1.94 s, and 0.7 s of it is the stall timeout | Holds |

@@ -16,3 +16,6 @@
 | [one-release-queue](../one-release-queue.md) | 2027-01-10 | One count bounds all calls of `releaseLog`, which removes the extra permit and its two bugs | Holds |
 | [owner-groups](../owner-groups.md) | 2027-01-10 | A library on ordinary logs assigns hash slots with fencing tokens, and measures silence in a member's own committed heartbeats | Holds |
 | [owner-group-measurements](../owner-group-measurements.md) | 2027-01-10 | A lost zone's logs serve after 1.3-1.6 s and a fresh JVM takes over in 0.3-0.5 s; the deploy's pause and the others' p99 are not shown to meet their targets | Holds |
+| [direct-handover](../direct-handover.md) | 2027-01-10 | The successor opens a log when it reads the owner's report | Holds |
+| [grace-after-reconnection](../grace-after-reconnection.md) | 2027-01-10 | One was the grace after an outage, which now ends for a member that has reconnected. The other was the restart of a whole group, which stays at about 5 s | Holds |
+| [standby-pacing](../standby-pacing.md) | 2027-01-10 | A member reads 16 MiB/s for new standbys, and standbys stay the default | Holds |

@@ -25,3 +25,8 @@
 | [changed-tests-0.4](../changed-tests-0.4.md) | 2027-01-10 | Most changed tests were as strict or had lost their mechanism; six checks were restored, and one change of the client had introduced a wrong answer | Holds |
 | [open-leads-0.4](../open-leads-0.4.md) | 2027-01-10 | What models' reviews and tests suspect but have not shown, and the design of one admission policy | Holds |
 | [test-scheduling](../test-scheduling.md) | 2027-01-10 | Parallel jobs cut CI from 22 to 13 minutes on 32 cores. The target of 10 is missed, because the tests need 290 minutes of CPU time | Holds |
+| [backup-independent-test](../backup-independent-test.md) | 2027-01-10 | 58 restores lost no record and had no credit without its debit, but a store that lost objects under a running instance broke the whole backup | Holds |
+| [delayed-state-after-a-restore](../delayed-state-after-a-restore.md) | 2027-01-10 | The progress check was wrong about one seed in 30,000. It now notices a state that arrives after the operator's check | Holds |
+| [gateway-independent-test](../gateway-independent-test.md) | 2027-01-10 | Four histories with 329,878 appends had no violation, but the Python client reordered appends that waited for capacity | Holds |
+| [hour-of-stress](../hour-of-stress.md) | 2027-01-10 | No wrong answer, and at the documented sizing every stall of the clients ended with its cause. A ZooKeeper election and the placement at 76% did not | Holds |
+| [second-reading-0.4](../second-reading-0.4.md) | 2027-01-10 | The loss flag of R21 could lose acknowledged records and now ends with the last vacancy; three known issues return in a smaller form | Holds |
