@@ -16,3 +16,6 @@ Topic: verification. Date: 2027-01-10. Result: What models' reviews and tests su
   had 6 in 14,450, all `ClosedException`. The large run did not record the exception, and was not repeated.
 - **A scenario starved the nodes that it observed.** Its condition called `isReady` after every event, which read a node's clock, and the simulator charges for that. Nodes then fell silent for seconds. `isReady` no longer reads the clock.
 - With all disks limited and five times the load, the controller replaced healthy nodes as slow, [once](hour-of-stress.md).
+- `RollingUpgradeIT` once reported "A standby did not end at the settled end", 86 records early, on an overloaded machine. Its history was not kept. The recorder could report that falsely: after an interrupt or a timeout it ignored the standby's pages, and still compared them when the takeover ended.
+  It no longer compares an abandoned read. **That this was the cause is not proven.** The recorder of 0.3.1, which that test also runs, has the same comparison.
+- A recorder exited in `RoutineFaultRunIT` with a key mismatch, during a certificate's renewal. A combined PEM file was read twice, and is now read once. That fix has no test of its own.

@@ -43,8 +43,8 @@ final class PemFiles {
 
   private PemFiles() {}
 
-  static List<X509Certificate> readCertificates(Path file) {
-    List<MatchResult> blocks = readBlocks(file, List.of("CERTIFICATE"));
+  static List<X509Certificate> parseCertificates(Path file, List<MatchResult> fileBlocks) {
+    List<MatchResult> blocks = selectBlocks(fileBlocks, List.of("CERTIFICATE"));
     try {
       if (blocks.isEmpty()) {
         throw new CertificateException("found no BEGIN CERTIFICATE block");
@@ -63,16 +63,17 @@ final class PemFiles {
   }
 
   /**
-   * Reads the private key, and selects the one of {@code certificates} that it signs for.
+   * Parses the private key, and selects the one of {@code certificates} that it signs for.
    *
    * @param verifiedKey an earlier result, for which the costly signature is not repeated
    */
-  static CertifiedKey readPrivateKey(
+  static CertifiedKey parsePrivateKey(
       TlsSettings settings,
+      List<MatchResult> fileBlocks,
       List<X509Certificate> certificates,
       @Nullable CertifiedKey verifiedKey) {
     Path file = settings.privateKeyFile();
-    List<MatchResult> blocks = readBlocks(file, KEY_LABELS);
+    List<MatchResult> blocks = selectBlocks(fileBlocks, KEY_LABELS);
     if (blocks.isEmpty()) {
       throw new IllegalArgumentException(
           "TLS file %s must contain an unencrypted PKCS#8 key, PKCS#1 key or SEC1 key in PEM format"
@@ -156,7 +157,11 @@ final class PemFiles {
     return Base64.getMimeDecoder().decode(block.group(2));
   }
 
-  private static List<MatchResult> readBlocks(Path file, List<String> labels) {
+  private static List<MatchResult> selectBlocks(List<MatchResult> blocks, List<String> labels) {
+    return blocks.stream().filter(block -> labels.contains(block.group(1))).toList();
+  }
+
+  static List<MatchResult> readBlocks(Path file) {
     String text;
     try {
       text = new String(InputFiles.readBytes(file), StandardCharsets.ISO_8859_1);
@@ -173,6 +178,6 @@ final class PemFiles {
       throw new IllegalArgumentException(
           "TLS file %s contains a truncated or malformed PEM block".formatted(file));
     }
-    return BLOCK.matcher(text).results().filter(block -> labels.contains(block.group(1))).toList();
+    return BLOCK.matcher(text).results().toList();
   }
 }

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.MatchResult;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
@@ -47,10 +48,19 @@ public record TlsMaterial(
   private static TlsMaterial load(
       TlsSettings settings, PemFiles.@Nullable CertifiedKey verifiedKey) {
     Instant now = Instant.now();
-    List<X509Certificate> certificates = readValidFirst(settings.certificateFile(), now);
-    PemFiles.CertifiedKey key = PemFiles.readPrivateKey(settings, certificates, verifiedKey);
+    // A file with both is read once, because a renewal could replace it between two reads.
+    List<MatchResult> blocks = PemFiles.readBlocks(settings.certificateFile());
+    List<X509Certificate> certificates = parseValidFirst(settings.certificateFile(), blocks, now);
+    List<MatchResult> keyBlocks =
+        settings.privateKeyFile().equals(settings.certificateFile())
+            ? blocks
+            : PemFiles.readBlocks(settings.privateKeyFile());
+    PemFiles.CertifiedKey key =
+        PemFiles.parsePrivateKey(settings, keyBlocks, certificates, verifiedKey);
     requireClientUsage(settings.certificateFile(), key.certificate());
-    List<X509Certificate> trusted = readValidFirst(settings.trustedCertificatesFile(), now);
+    Path trustedFile = settings.trustedCertificatesFile();
+    List<X509Certificate> trusted =
+        parseValidFirst(trustedFile, PemFiles.readBlocks(trustedFile), now);
     requireValid(settings.trustedCertificatesFile(), trusted.get(0), now);
 
     List<X509Certificate> chain = new ArrayList<>();
@@ -197,8 +207,9 @@ public record TlsMaterial(
         .anyMatch(other -> other.getNotAfter().toInstant().isAfter(notAfter));
   }
 
-  private static List<X509Certificate> readValidFirst(Path file, Instant now) {
-    return PemFiles.readCertificates(file).stream()
+  private static List<X509Certificate> parseValidFirst(
+      Path file, List<MatchResult> blocks, Instant now) {
+    return PemFiles.parseCertificates(file, blocks).stream()
         .sorted(
             Comparator.comparing(
                 certificate -> !CertificateValidity.of(certificate).isValidAt(now)))

@@ -77,7 +77,9 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
                 .takeOverLog(release)
                 .thenApply(
                     writer -> {
-                      if (read.getNextSequence() != writer.getSettledEndSequence()) {
+                      // A timeout or an interrupt abandons the read before the takeover ends.
+                      if (read.getNextSequence() != writer.getSettledEndSequence()
+                          && !read.isTerminated()) {
                         writeAnomaly(
                             Rule.P2,
                             "A standby did not end at the settled end: nextSequence=%d settledEnd=%d"

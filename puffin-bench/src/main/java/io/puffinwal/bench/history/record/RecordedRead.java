@@ -45,6 +45,11 @@ final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoClosea
     nextSequence = start;
   }
 
+  /** Returns true once this ignores further pages. */
+  synchronized boolean isTerminated() {
+    return terminated;
+  }
+
   synchronized long getNextSequence() {
     return nextSequence;
   }
