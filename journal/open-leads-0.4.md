@@ -19,3 +19,4 @@ Topic: verification. Date: 2027-01-10. Result: What models' reviews and tests su
 - `RollingUpgradeIT` once reported "A standby did not end at the settled end", 86 records early, on an overloaded machine. Its history was not kept. The recorder could report that falsely: after an interrupt or a timeout it ignored the standby's pages, and still compared them when the takeover ended.
   It no longer compares an abandoned read. **That this was the cause is not proven.** The recorder of 0.3.1, which that test also runs, has the same comparison.
 - A recorder exited in `RoutineFaultRunIT` with a key mismatch, during a certificate's renewal. A combined PEM file was read twice, and is now read once. That fix has no test of its own.
+- The owner group's check in `bin/test-bench` printed no `allReady` in two full runs on a loaded machine, and passes alone. No log moved, so the paused member may not have owned one yet. The check is unchanged.
