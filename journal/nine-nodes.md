@@ -93,3 +93,7 @@ Each cell has the worst 10 s p99 in ms and the probe's. No run had a violation.
 - The group runs' failed operations: the one that was traced is a truncation that timed out while its owner was paused.
 
 The floor on these hosts is the probe's 23 to 26 ms, and the best run is 15 ms above it. Only machines with dedicated cores can show whether the target holds.
+
+## The finished code
+
+The question is unchanged, and no attempt so far had quiet hosts. Machines of 4 vCPUs lost far less to their hosts in the [large run](constant-cost.md), so this attempt gives the nodes 4 vCPUs.
