@@ -1,6 +1,6 @@
 # A cut configuration or secret is accepted at the first start
 
-2027-01-09. Found by code reading before this round; an independent tester (a model) showed it on real processes.
+2027-01-09. Found by code reading; an independent tester (a model) showed it on real processes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A connection outlived its certificate, and a revoked principal still read metrics
 
-2027-01-09. Found by code reading before this round.
+2027-01-09. Found by code reading.
 
 ## How it showed
 

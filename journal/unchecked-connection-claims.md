@@ -1,6 +1,6 @@
 # A connection lifted its control budget by what it claimed
 
-2027-01-09. Found by code reading before this round; an independent tester (a model) showed it on real processes.
+2027-01-09. Found by code reading; an independent tester (a model) showed it on real processes.
 
 ## How it showed
 
