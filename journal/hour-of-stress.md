@@ -73,7 +73,7 @@ The servers' election connections are idle between elections, and have neither a
 New connections worked throughout, `cluster health` named the cause, and appends continued. But no failed node can be replaced meanwhile, and nothing shows the dead connections before the leader fails.
 The wait presumably ends when TCP gives up, after about 15 minutes; I did not wait for that. Restarting one of the waiting servers ended the first case.
 
-To reproduce it, list the connections on the election port with `ss`, drop exactly those port pairs with nftables, and kill the leader.
+To reproduce it, list the connections on the election port with `ss`, drop exactly those port pairs with nftables, and kill the leader. It has since been [fixed](election-connections.md).
 
 ### Placement does not settle at 76 to 79% with three writer threads
 

@@ -60,7 +60,7 @@ final class DurableQuorumPeerMain extends QuorumPeerMain {
 
       @Override
       protected Election createElectionAlgorithm(int ignored) {
-        QuorumCnxManager manager = createCnxnManager();
+        var manager = new ElectionConnectionManager(this, quorumCnxnThreadsSize);
         manager.listener.start();
         var election = new BootstrapElection(this, manager, destroyedServerIds);
         election.start();
