@@ -97,3 +97,7 @@ The floor on these hosts is the probe's 23 to 26 ms, and the best run is 15 ms a
 ## The finished code
 
 The question is unchanged, and no attempt so far had quiet hosts. Machines of 4 vCPUs lost far less to their hosts in the [large run](constant-cost.md), so this attempt gives the nodes 4 vCPUs.
+
+That guess was wrong. On commit 046d6584, with standbys, the nodes lost a mean of 0.71 of their 4 cores and the writers 0.82, so the machines were given back after the trial.
+The probe's worst 10 s p99 was 77 ms before the loss and 114 ms during it. The product's was 5,341 and 34,079 ms, the median writer's 70 and 1,650 ms, and 32,056 appends failed. There was no violation, and one log stayed unverified.
+The worst writer lost 1.5 to 2.5 of its 4 cores, and had a backlog before the fault.
