@@ -2,14 +2,11 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.workload.SimulatedWriter;
-import io.puffinwal.storage.StoreStatistics;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,16 +18,12 @@ import org.junit.jupiter.api.Tag;
  * acknowledgements are a few milliseconds late at random times.
  */
 @Tag("slow")
-class HighOccupancyScenarioTest extends AffinityScenario {
+class HighOccupancyScenarioTest extends OccupancyScenario {
   private static final int RETENTION_SECONDS = 30;
 
   @BeforeEach
   void fillNodes() {
-    capacityBytes = 16 << 20;
-    recordBytes = 3350;
-    startWriters(2, 6, 64, PlacementPolicy.AFFINITY);
-    clients.forEach(client -> client.listWriters().forEach(this::startTruncating));
-    runMillis(RETENTION_SECONDS * 1000 + 5000);
+    fillNodes(6, 3350, RETENTION_SECONDS);
     assertThat(cluster.listNodes()).allMatch(node -> getLivePercent(node) >= 70);
     cluster.listNodes().forEach(this::startDelayBursts);
   }
@@ -145,26 +138,6 @@ class HighOccupancyScenarioTest extends AffinityScenario {
         .flatMap(client -> client.listWriters().stream())
         .mapToLong(SimulatedWriter::getCommittedEndSequence)
         .sum();
-  }
-
-  private static long getLivePercent(SimulatedNode node) {
-    StoreStatistics statistics = node.getStore().getStatistics();
-    return 100 * statistics.liveBytes() / statistics.capacityBytes();
-  }
-
-  private void startTruncating(SimulatedWriter writer) {
-    ArrayDeque<Long> endSequences = new ArrayDeque<>();
-    writer
-        .getClient()
-        .getProcess()
-        .schedulePeriodically(
-            Duration.ofSeconds(1),
-            () -> {
-              endSequences.add(writer.getCommittedEndSequence());
-              if (endSequences.size() > RETENTION_SECONDS) {
-                writer.truncateLog(endSequences.remove());
-              }
-            });
   }
 
   private void startDelayBursts(SimulatedNode node) {
