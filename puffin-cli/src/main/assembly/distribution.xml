@@ -42,6 +42,9 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
       </includes>
+      <excludes>
+        <exclude>clients/python/src/puffinwal/gateway.proto</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <files>
@@ -50,6 +53,11 @@
     </file>
     <file>
       <source>${project.build.outputDirectory}/META-INF/THIRD-PARTY.txt</source>
+    </file>
+    <!-- Replaces a symbolic link, so that a copy of clients/python builds by itself. -->
+    <file>
+      <source>${puffin.home}/puffin-gateway/src/main/proto/puffinwal/gateway.proto</source>
+      <outputDirectory>clients/python/src/puffinwal</outputDirectory>
     </file>
   </files>
   <dependencySets>
