@@ -6,6 +6,7 @@ import io.puffinwal.bench.load.result.ResultLine;
 import io.puffinwal.bench.load.result.ResultWriter;
 import io.puffinwal.bench.load.workload.Workload;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.ownership.GroupMember;
 import io.puffinwal.ownership.GroupMetrics;
 import io.puffinwal.ownership.OwnerGroup;
 import java.io.IOException;
@@ -13,11 +14,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +32,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupProcess implements AutoCloseable {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
-  private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Exceeds the longest rebalance delay of a member that the group has evicted repeatedly. */
+  private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(10);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int BULK_CONCURRENCY = 64;
+
+  /** The initial rebalancing has ended when no member's log count has changed for this long. */
+  private static final Duration STABLE_DURATION = Duration.ofSeconds(1);
 
   /** The results are written this long before each full second, and so before a failure. */
   private static final long FLUSH_LEAD_NANOS = Duration.ofMillis(300).toNanos();
@@ -67,20 +77,31 @@ public final class GroupProcess implements AutoCloseable {
     bulk = new BulkOperation(BULK_CONCURRENCY, workload.drainTimeout);
   }
 
-  /** Returns when the group serves all logs, or at once if this process joins in a deploy. */
+  /**
+   * Returns when the group is balanced and serves all logs, or at once if this process joins in a
+   * deploy. A member that joins late gets its logs only after the group's rebalance delay.
+   */
   public void joinInitialGroup() throws IOException, InterruptedException {
-    if (plan.getActivationNanos(settings.processIndex()) != Long.MIN_VALUE) {
+    if (!isInitialMember(settings.processIndex())) {
       return;
     }
     OwnerGroup<GroupLogState> joined = joinGroup();
-    Instant deadline = Instant.now().plus(JOIN_TIMEOUT);
-    for (GroupMetrics metrics = joined.getMetrics();
-        metrics.logCount() < workload.logs || metrics.unservedLogCount() > 0;
-        metrics = joined.getMetrics()) {
-      if (Instant.now().isAfter(deadline)) {
-        throw new IOException("The group does not serve all logs: " + metrics);
-      }
+    long startNanos = System.nanoTime();
+    long stableSinceNanos = startNanos;
+    Map<String, Long> previousCounts = Map.of();
+    while (System.nanoTime() - stableSinceNanos < STABLE_DURATION.toNanos()) {
       Thread.sleep(POLL_INTERVAL);
+      Map<String, Long> counts = countLogsByOwner(joined);
+      GroupMetrics metrics = joined.getMetrics();
+      if (!counts.equals(previousCounts) || !isBalanced(counts, metrics)) {
+        stableSinceNanos = System.nanoTime();
+        if (stableSinceNanos - startNanos > JOIN_TIMEOUT.toNanos()) {
+          throw new IOException(
+              "The group is not balanced after %d s: logCountByOwner=%s metrics=%s"
+                  .formatted(JOIN_TIMEOUT.toSeconds(), counts, metrics));
+        }
+      }
+      previousCounts = counts;
     }
   }
 
@@ -134,6 +155,41 @@ public final class GroupProcess implements AutoCloseable {
     }
   }
 
+  private boolean isInitialMember(int processIndex) {
+    return plan.getActivationNanos(processIndex) == Long.MIN_VALUE;
+  }
+
+  private static String getMemberName(int processIndex) {
+    return "process-" + processIndex;
+  }
+
+  private Map<String, Long> countLogsByOwner(OwnerGroup<GroupLogState> joined) {
+    return IntStream.range(0, workload.logs)
+        .mapToObj(logIndex -> joined.findOwner(member.logNames.getName(logIndex)))
+        .flatMap(Optional::stream)
+        .collect(Collectors.groupingBy(GroupMember::name, Collectors.counting()));
+  }
+
+  /**
+   * Returns true if all logs are served and each initial member owns at least half an even share.
+   * The group's own tolerance is smaller, so the caller also waits until the counts stop changing.
+   */
+  private boolean isBalanced(Map<String, Long> logCountByOwner, GroupMetrics metrics) {
+    List<String> memberNames =
+        IntStream.range(0, plan.getProcessCount())
+            .filter(this::isInitialMember)
+            .mapToObj(GroupProcess::getMemberName)
+            .toList();
+    int minLogCount = workload.logs / memberNames.size() / 2;
+    return metrics.memberCount() >= memberNames.size()
+        && metrics.logCount() >= workload.logs
+        && metrics.unservedLogCount() == 0
+        && metrics.servedLogCount()
+            == logCountByOwner.getOrDefault(getMemberName(settings.processIndex()), 0L)
+        && memberNames.stream()
+            .allMatch(name -> logCountByOwner.getOrDefault(name, 0L) >= minLogCount);
+  }
+
   private OwnerGroup<GroupLogState> joinGroup() throws IOException {
     PuffinClient connected = clientFactory.get();
     client = connected;
@@ -145,7 +201,7 @@ public final class GroupProcess implements AutoCloseable {
                   logName -> new GroupLogState(member, member.logNames.parseIndex(logName)))
               .setLogNames(
                   IntStream.range(0, workload.logs).mapToObj(member.logNames::getName).toList())
-              .setMemberName("process-" + settings.processIndex())
+              .setMemberName(getMemberName(settings.processIndex()))
               .setZone(zone)
               .setStandbysEnabled(workload.group.standbys)
               .setSnapshotIntervalBytes(workload.group.snapshotInterval)
