@@ -45,7 +45,7 @@ SUMMARY_KEYS = [
 def print_sample(cluster, label, includes_heap):
     node = cluster.nodes[NODE_ID]
     sample = {"sample": label, "loadAverage": round(os.getloadavg()[0])}
-    sample |= {key: int(cluster.read_metric(NODE_ID, name) or 0) for key, name in METRICS.items()}
+    sample |= {key: int(cluster.wait_for_metric(NODE_ID, name)) for key, name in METRICS.items()}
     du_command = ["du", "-sB1", node["dataDirectory"]]
     disk_usage = subprocess.run(du_command, stdout=subprocess.PIPE, check=False)
     sample["directoryBytes"] = int(disk_usage.stdout.split()[0])

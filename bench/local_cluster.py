@@ -17,6 +17,7 @@ from pathlib import Path
 
 HOME = Path(__file__).resolve().parent.parent
 PUFFIN = str(HOME / "bin/puffin")
+METRIC_TIMEOUT_SECONDS = 120
 
 
 def create_parser(name: str, description: str) -> argparse.ArgumentParser:
@@ -119,6 +120,15 @@ class Cluster:
         except OSError:
             return None
         return float(match[1]) if match else None
+
+    def wait_for_metric(self, node_id: str, name: str) -> float:
+        """Repeats read_metric until it returns a value. A node's first scrape can exceed its timeout."""
+        deadline = time.monotonic() + METRIC_TIMEOUT_SECONDS
+        while (value := self.read_metric(node_id, name)) is None:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"node {node_id} did not report {name} within {METRIC_TIMEOUT_SECONDS} s")
+            time.sleep(0.1)
+        return value
 
     def sum_metric(self, node_ids: Iterable[str], name: str) -> float:
         return sum(self.read_metric(node_id, name) or 0 for node_id in node_ids)

@@ -99,7 +99,7 @@ class Run:
         reader = self.start_reader(read_mode) if read_mode else None
         start_time = time.time()
         seconds = wait_until(self.has_copied_everything, self.options.timeout, 0.1)
-        result = self.summarize_phase(cluster.read_metric("b1", REPAIRED_BYTES), start_time, seconds)
+        result = self.summarize_phase(cluster.wait_for_metric("b1", REPAIRED_BYTES), start_time, seconds)
         if reader:
             result[read_mode] = self.measure_read(reader)
         return result

@@ -26,6 +26,6 @@ def run_measurement(arguments: list[str]) -> None:
         load = [options.log_count, options.rate, options.seconds, options.records]
         client = cluster.start_client("TakeOverLogs.java", *load, stdout=subprocess.PIPE, text=True)
         for line in client.stdout:
-            values = [f"{name}={cluster.read_metric('a1', name)}" for name in METRICS]
+            values = [f"{name}={cluster.wait_for_metric('a1', name)}" for name in METRICS]
             print(line.strip(), *values, flush=True)
         require_success(client)
