@@ -11,6 +11,7 @@ from pathlib import Path
 
 import faults
 from machine_layout import ZONES, Layout, Node
+from role_barrier import RoleBarrier, Stage
 
 
 def parse_metrics(text: str) -> dict[str, float]:
@@ -21,8 +22,11 @@ def parse_metrics(text: str) -> dict[str, float]:
 class MachineServers(faults.Processes):
     """A node, bookie or echo server, and ZooKeeper beside the first node of a zone."""
 
-    def __init__(self, options: argparse.Namespace, layout: Layout, node: Node, directory: Path):
+    def __init__(
+        self, options: argparse.Namespace, layout: Layout, node: Node, directory: Path, barrier: RoleBarrier
+    ):
         self.options, self.layout, self.node, self.directory = options, layout, node, directory
+        self.barrier = barrier
         self.puffin = options.home / "bin/puffin"
         self.environment = os.environ | faults.create_environment(options.fault, directory)
         self.processes: dict[str, subprocess.Popen] = {}
@@ -63,7 +67,8 @@ class MachineServers(faults.Processes):
         config_path = self.directory / "node.yaml"
         config_path.write_text(json.dumps(self.create_node_config(), indent=2))
         self.retry_command([self.puffin, "node", "format", "--config", config_path])
-        if self.options.node_lead:
+        self.barrier.wait_for_stage(Stage.FORMATTED)
+        if self.options.node_lead and not self.options.synchronize:
             faults.sleep_until(self.options.start_time - self.options.warm_up - self.options.node_lead)
         self.start_server(self.node.id, [self.puffin, "node", "start", "--config", config_path])
         self.measure_start(self.node.id in add_seconds)

@@ -1,21 +1,27 @@
 """Compares cluster sizes at an equal load per node and per writer.
 
-Without --host, everything runs on this machine and the comparison is printed. On several machines,
-run the same command on each with its own --host, copy the output directories to one machine, and
-repeat it there with --summarize. Further flags go to bench/run-machine. See docs/reference/benchmarking.md.
+Without --host, everything runs on this machine, each step starts when the previous one has ended,
+and the comparison is printed. Several machines follow the schedule of --launch-time, --set-up,
+--node-start and --linger instead: run the same command on each with its own --host, copy the output
+directories to one machine, and repeat it there with --summarize. Further flags go to bench/run-machine.
+See docs/reference/benchmarking.md.
 """
 
 import argparse
+import math
 import subprocess
 import time
 from pathlib import Path
 
 import faults
 from local_cluster import HOME
+from role_barrier import Stage, release_roles, wait_for_roles
 
 LOCAL_HOST = "127.0.0.1"
 # Between the last role's end and the start of the next size.
 PAUSE_SECONDS = 5
+# On one machine, the nodes must be ready within this time.
+SET_UP_TIMEOUT_SECONDS = 600
 
 
 def parse_options(arguments: list[str]) -> tuple[argparse.Namespace, list[str]]:
@@ -46,6 +52,13 @@ def spread_roles(hosts: str, role_count: int) -> list[str]:
     return [names[index * len(names) // role_count] for index in range(role_count)]
 
 
+def synchronize_roles(options: argparse.Namespace, roles: list[subprocess.Popen]) -> None:
+    for stage in Stage:
+        if not wait_for_roles(roles, stage):
+            raise SystemExit(f"error: a role exited before stage {stage.name}; see {options.output_directory}")
+        release_roles(roles, math.ceil(time.time()) + options.writer_start + options.warm_up)
+
+
 def run_size(options: argparse.Namespace, flags: list[str], node_count: int, start_time: int) -> None:
     nodes = spread_roles(options.node_hosts, node_count)
     writers = spread_roles(options.writer_hosts, max(3, round(node_count * options.writers_per_node)))
@@ -57,12 +70,17 @@ def run_size(options: argparse.Namespace, flags: list[str], node_count: int, sta
     command += [f"--rate={node_count * options.rate_per_node}"]
     command += [f"--logs={node_count * options.logs_per_node}"]
     command += ["--output-directory", options.output_directory / f"size-{node_count}", *flags]
+    is_local = options.host == LOCAL_HOST
+    command += ["--synchronize"] if is_local else []
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True} if is_local else {}
     roles = [
-        subprocess.Popen([*command, f"--index={index}"])
+        subprocess.Popen([*command, f"--index={index}"], **pipes)
         for index, host in enumerate(nodes + writers)
         if host == options.host
     ]
     try:
+        if is_local:
+            synchronize_roles(options, roles)
         for role in roles:
             role.wait()
     finally:
@@ -90,9 +108,13 @@ def run_measurement(arguments: list[str]) -> int:
     lead_seconds = options.set_up + options.node_start + options.writer_start + options.warm_up
     size_seconds = lead_seconds + options.duration + options.linger + PAUSE_SECONDS
     for index, node_count in enumerate([] if options.summarize else node_counts):
-        launch_time = options.launch_time + index * size_seconds
-        faults.sleep_until(launch_time)
-        run_size(options, flags, node_count, launch_time + lead_seconds)
+        if options.host == LOCAL_HOST:
+            start_time = int(time.time()) + SET_UP_TIMEOUT_SECONDS + options.warm_up
+        else:
+            launch_time = options.launch_time + index * size_seconds
+            faults.sleep_until(launch_time)
+            start_time = launch_time + lead_seconds
+        run_size(options, flags, node_count, start_time)
     if options.summarize or options.host == LOCAL_HOST:
         return print_comparison(options.output_directory, node_counts)
     return 0
