@@ -6,12 +6,18 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Gives each test a {@link CommandRunner}, and kills the cluster that the test starts with it. */
+/**
+ * Gives each test a {@link CommandRunner}, and kills the cluster that the test starts with it. A
+ * failed test keeps its directory.
+ */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class CommandClusterFixture {
-  @TempDir Path directory;
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
   CommandRunner runner;
 
   @BeforeEach

@@ -30,6 +30,12 @@ class RollingUpgradeIT extends CommandClusterFixture {
   private static final String PREVIOUS_VERSION = "0.3.1";
   private static final String HISTORY_FLAGS = " --run upgrade --history history --logs 16";
 
+  /**
+   * The recorder of 0.3.1 abandons a standby after three operation timeouts, and reports a false P2
+   * violation if the takeover then succeeds. Three of these timeouts exceed the test's timeout.
+   */
+  private static final String OLD_RECORDER_TIMEOUT_FLAG = " --timeout 201s";
+
   private final List<Process> clients = new ArrayList<>();
 
   @AfterEach
@@ -42,7 +48,7 @@ class RollingUpgradeIT extends CommandClusterFixture {
     EarlierRelease oldRelease = EarlierRelease.buildRelease(PREVIOUS_VERSION);
     runner.selectRelease(oldRelease);
     runner.startCluster("--tls");
-    Process oldRecorder = startRecorder("1h");
+    Process oldRecorder = startRecorder("--duration 1h" + OLD_RECORDER_TIMEOUT_FLAG);
     AtomicBoolean isAppending = new AtomicBoolean(true);
     FutureTask<Long> appendCount = startAppends(isAppending);
 
@@ -50,7 +56,7 @@ class RollingUpgradeIT extends CommandClusterFixture {
     runner.runSuccessfully("node check --config cluster/a1.yaml");
     restartZones(Release.CURRENT.version());
     // The old release must read what new nodes and a new client have written at its level.
-    assertThat(startRecorder("5s").waitFor()).isZero();
+    assertThat(startRecorder("--duration 5s").waitFor()).isZero();
     verifyImportRefusal();
     runner.selectRelease(oldRelease);
     restartZones(PREVIOUS_VERSION);
@@ -64,15 +70,17 @@ class RollingUpgradeIT extends CommandClusterFixture {
     oldRecorder.destroyForcibly().waitFor();
     isAppending.set(false);
     long oldRecordCount = appendCount.get();
-    Process newRecorder = startRecorder("1h");
+    Process newRecorder = startRecorder("--duration 1h");
     runner.waitForOutput(
         "cluster raise-level --yes", "The feature level is " + Release.CURRENT.maxFeatureLevel());
-    assertThat(startRecorder("5s").waitFor()).isZero();
+    assertThat(startRecorder("--duration 5s").waitFor()).isZero();
     newRecorder.destroyForcibly().waitFor();
 
     runner.runSuccessfully("verify final-read" + HISTORY_FLAGS);
     JsonNode report = runner.runCommand("verify check --history history -o json").parseJson();
-    assertThat(report.get("violations")).isEmpty();
+    assertThat(report.get("violations"))
+        .as("violations of the history in %s", directory.resolve("history"))
+        .isEmpty();
     assertThat(report.at("/outcomeCounts/timestamp.read").asLong()).isPositive();
     assertThat(runner.runSuccessfully("log read orders").stdout().lines())
         .hasSize((int) oldRecordCount)
@@ -162,12 +170,10 @@ class RollingUpgradeIT extends CommandClusterFixture {
     return timeByPath;
   }
 
-  private Process startRecorder(String duration) throws Exception {
+  private Process startRecorder(String flags) throws Exception {
     clients.add(
         runner.startServer(
-            "verify record --rate 1000 --writers 4 --readers 2 --duration "
-                + duration
-                + HISTORY_FLAGS,
+            "verify record --rate 1000 --writers 4 --readers 2 " + flags + HISTORY_FLAGS,
             Files.createTempFile(directory, "recorder", ".log")));
     return clients.getLast();
   }

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +67,19 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
   /** Records a standby's pages as a tail, and its takeover as an open. */
   Optional<LogWriter> takeOverThroughStandby(long startSequence, long releaseDelayMicros)
       throws InterruptedException {
+    // A timeout or an interrupt closes the read, which ignores the takeover's remaining pages.
+    var deliveredEnd = new AtomicLong(startSequence);
     try (var read = new RecordedRead(this, ReadKind.TAILING, startSequence, Long.MAX_VALUE)) {
       return recordOpen(
           () -> {
-            LogStandby standby = client.openStandby(name, startSequence, read::onNext);
+            LogStandby standby =
+                client.openStandby(
+                    name,
+                    startSequence,
+                    page -> {
+                      read.onNext(page);
+                      deliveredEnd.set(page.getLast().sequence() + 1);
+                    });
             var release =
                 new CompletableFuture<Boolean>()
                     .completeOnTimeout(true, releaseDelayMicros, TimeUnit.MICROSECONDS);
@@ -77,13 +87,11 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
                 .takeOverLog(release)
                 .thenApply(
                     writer -> {
-                      // A timeout or an interrupt abandons the read before the takeover ends.
-                      if (read.getNextSequence() != writer.getSettledEndSequence()
-                          && !read.isTerminated()) {
+                      if (deliveredEnd.get() != writer.getSettledEndSequence()) {
                         writeAnomaly(
                             Rule.P2,
                             "A standby did not end at the settled end: nextSequence=%d settledEnd=%d"
-                                .formatted(read.getNextSequence(), writer.getSettledEndSequence()));
+                                .formatted(deliveredEnd.get(), writer.getSettledEndSequence()));
                       }
                       return writer;
                     });

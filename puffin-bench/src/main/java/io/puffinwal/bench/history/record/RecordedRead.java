@@ -45,15 +45,6 @@ final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoClosea
     nextSequence = start;
   }
 
-  /** Returns true once this ignores further pages. */
-  synchronized boolean isTerminated() {
-    return terminated;
-  }
-
-  synchronized long getNextSequence() {
-    return nextSequence;
-  }
-
   /** Makes {@link #onNext} throw. The stream must then terminate. */
   synchronized void throwAfterFirstPage() {
     throwsAfterFirstPage = true;
