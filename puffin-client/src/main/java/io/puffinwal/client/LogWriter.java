@@ -52,7 +52,9 @@ public interface LogWriter extends AutoCloseable {
   /**
    * Streams the records of earlier epochs, from {@code startSequenceInclusive} to {@link
    * #getSettledEndSequence}, like {@link LogReader#replayRecords}. It reuses what the open learned,
-   * and only confirms that no later epoch exists. It therefore needs one round trip less.
+   * and only confirms that no later epoch exists. It therefore needs one round trip less. It never
+   * completes before the settled end, and fails with {@link ClosedException} if the log has lost
+   * those records.
    *
    * @throws IllegalArgumentException if the start is negative or above the settled end
    * @throws UnsupportedOperationException only in an application's own implementation, such as a

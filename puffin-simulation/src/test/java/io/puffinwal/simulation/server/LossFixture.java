@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.Message;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +40,16 @@ abstract class LossFixture extends RebuildFixture {
 
   /** {@code interceptor} replaces each request, or returns null to drop it. */
   PuffinClient createInterceptedClient(Function<Message, @Nullable Message> interceptor) {
+    return createInterceptedClient(UnaryOperator.identity(), interceptor);
+  }
+
+  PuffinClient createInterceptedClient(
+      UnaryOperator<PuffinClientBuilder> configureBuilder,
+      Function<Message, @Nullable Message> interceptor) {
     SimulatedProcess process = cluster.createProcess("operator");
     Network network = cluster.createNetwork(process);
-    return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
+    return configureBuilder
+        .apply(PuffinClient.createBuilder(String.join(",", cluster.listEndpoints())))
         .build(
             process,
             (address, trafficClass, listener) ->

@@ -17,6 +17,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.disk.MemoryDisk;
@@ -131,6 +132,53 @@ class ReadersAfterLossTest extends LossFixture {
     resolveConflicts(List.of("a0", "b0"));
 
     assertTakeoverFails(standby, isDropping);
+  }
+
+  /** The open completes before the loss, and the replay's query after it. */
+  @Test
+  void takeoverFailsIfTheLogLosesRecordsBelowItsSettledEnd() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    openConsumer(name).close();
+    var isDropping = new AtomicBoolean(true);
+    PuffinClient client =
+        createInterceptedClient(
+            builder -> builder.setOperationTimeout(TIMEOUT),
+            request -> isDropping.get() && isQuery(request) ? null : request);
+    LogStandby standby = client.openStandby(name, 0, _ -> {});
+    List<CompletableFuture<LogWriter>> takeovers = new ArrayList<>();
+    loseWrites(
+        0,
+        () -> {
+          openAndAppend(name, "lost");
+          takeovers.add(standby.takeOverLog());
+          cluster.runFor(Duration.ofSeconds(1));
+        });
+
+    isDropping.set(false);
+
+    assertThatThrownBy(() -> waitForResult(takeovers.getFirst()))
+        .hasMessageContainingAll("has lost", "settledEndSequence=2", "endSequence=1");
+  }
+
+  @Test
+  void replayOfAWriterFailsIfTheLogHasLostRecordsBelowItsSettledEnd() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    openConsumer(name).close();
+    List<LogWriter> writers = new ArrayList<>();
+    loseWrites(
+        0,
+        () -> {
+          openAndAppend(name, "lost");
+          writers.add(waitForResult(createClient().openWriter(name)));
+        });
+    var subscriber = new RecordingSubscriber();
+
+    writers.getFirst().replayRecords(0).subscribe(subscriber);
+
+    assertThatThrownBy(() -> waitForResult(subscriber.end))
+        .hasMessageContainingAll("has lost", "settledEndSequence=2", "endSequence=1");
   }
 
   @Test
@@ -320,10 +368,11 @@ class ReadersAfterLossTest extends LossFixture {
 
   private PuffinClient createClientWithoutQueries(AtomicBoolean isDropping) {
     return createInterceptedClient(
-        request ->
-            isDropping.get() && (request instanceof GetStatus || request instanceof Subscribe)
-                ? null
-                : request);
+        request -> isDropping.get() && isQuery(request) ? null : request);
+  }
+
+  private static boolean isQuery(Message request) {
+    return request instanceof GetStatus || request instanceof Subscribe;
   }
 
   /** The open completes while {@code isDropping} still delays the tail's queries. */

@@ -53,7 +53,11 @@ public final class ReaderHandle implements LogReader {
   public Flow.Publisher<List<LogRecord>> replayRecords(
       long startSequenceInclusive, long endSequenceExclusive) {
     return createPublisher(
-        startSequenceInclusive, endSequenceExclusive, /* isTailing= */ false, () -> null);
+        startSequenceInclusive,
+        endSequenceExclusive,
+        /* isTailing= */ false,
+        /* settledEnd= */ 0,
+        () -> null);
   }
 
   @Override
@@ -65,27 +69,36 @@ public final class ReaderHandle implements LogReader {
   @Override
   public Flow.Publisher<List<LogRecord>> tailRecords(long startSequenceInclusive) {
     return createPublisher(
-        startSequenceInclusive, Long.MAX_VALUE, /* isTailing= */ true, () -> null);
+        startSequenceInclusive,
+        Long.MAX_VALUE,
+        /* isTailing= */ true,
+        /* settledEnd= */ 0,
+        () -> null);
   }
 
   /**
-   * Like {@link #replayRecords}. A subscription skips its first query if {@code knownView} then
-   * returns a view that covers the range, and whose epoch is still the latest.
+   * Like {@link #replayRecords}, but fails if the log ends below {@code end}. A subscription skips
+   * its first query if {@code knownView} then returns a view that covers the range, and whose epoch
+   * is still the latest.
    */
   public Flow.Publisher<List<LogRecord>> replayKnownRecords(
       long start, long end, Supplier<@Nullable LogView> knownView) {
-    return createPublisher(start, end, /* isTailing= */ false, knownView);
+    return createPublisher(start, end, /* isTailing= */ false, /* settledEnd= */ end, knownView);
   }
 
   private Flow.Publisher<List<LogRecord>> createPublisher(
-      long start, long end, boolean isTailing, Supplier<@Nullable LogView> knownView) {
+      long start,
+      long end,
+      boolean isTailing,
+      long settledEnd,
+      Supplier<@Nullable LogView> knownView) {
     checkRange(start, end);
     return subscriber -> {
       RecordStream stream =
           new RecordStream(
               dispatcher, service, name, start, end, isTailing, requireNonNull(subscriber));
       LogView view = knownView.get();
-      dispatcher.startStream(stream, () -> stream.start(view));
+      dispatcher.startStream(stream, () -> stream.start(view, settledEnd));
     };
   }
 

@@ -57,6 +57,10 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
   private long nextSequence;
 
   private long endSequence;
+
+  /** The settled end of the writer that this stream replays for, otherwise 0. */
+  private long settledEndSequence;
+
   private @Nullable LogView view;
   private @Nullable Scope runningQuery;
 
@@ -140,8 +144,12 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     signalEnd(cause);
   }
 
-  /** {@code knownView} replaces the first query, unless it is null or of a fenced epoch. */
-  void start(@Nullable LogView knownView) {
+  /**
+   * {@code knownView} replaces the first query, unless it is null or of a fenced epoch. The stream
+   * fails if the log ends below {@code settledEnd}.
+   */
+  void start(@Nullable LogView knownView, long settledEnd) {
+    settledEndSequence = settledEnd;
     service.addStream(this);
     scope.addEndListener(this::releaseResources);
     signalSubscription();
@@ -472,6 +480,13 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
   }
 
   private @Nullable PuffinException findLossFailure(LogView newView) {
+    if (newView.isEndExact()
+        && newView.endSequence() < settledEndSequence
+        && !newView.isDeleted()) {
+      return new ClosedException(
+          "Replay stopped, because its log has lost records below the writer's settled end: logName=%s settledEndSequence=%d endSequence=%d. Open and replay the log to rebuild the state."
+              .formatted(name, settledEndSequence, newView.endSequence()));
+    }
     return lossDetector.detectLoss(newView.entry()) && hasRestarted && !newView.isDeleted()
         ? new ClosedException(
             "Tail stopped, because its log has lost a delivered record and assigns its sequence again: logName=%s sequence=%d epoch=%d. Replay the log to rebuild the state."
