@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RebuildPlannerTest {
   private static final Release OLD_RELEASE = new Release("old", Release.MIN_FEATURE_LEVEL);
@@ -114,6 +117,38 @@ class RebuildPlannerTest {
 
     assertThat(rebuilt.lineage().isAssignedByRebuild(rebuilt.state().getNode("c1").incarnation()))
         .isTrue();
+    assertThat(rebuilt.state().getMembership(0).members().getLast().state())
+        .isEqualTo(Member.State.RESTARTED);
+    assertThat(rebuilt.state().getNode("c1").minDiskIncarnation()).isLessThanOrEqualTo(INCARNATION);
+  }
+
+  @Test
+  void givesUpDiskOfUnreachableNodeAfterFork() {
+    ClusterState joined = ClusterStates.completeJoins(createStateWithStartedThirdNode(), _ -> true);
+    StoredClusterState first = StoredClusterState.createFirst(joined);
+
+    ClusterState rebuilt =
+        rebuildFromCopies(first.createSuccessor(joined, 1), first.createSuccessor(joined, 2));
+
+    assertThat(rebuilt.getNode("c1").minDiskIncarnation()).isGreaterThan(INCARNATION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesUpDiskOfReachedNodeOnlyAfterRivalJoins(boolean hasRivalJoins) {
+    ClusterState joining = createStateWithStartedThirdNode();
+    ClusterState joined = ClusterStates.completeJoins(joining, _ -> true);
+    StoredClusterState first = StoredClusterState.createFirst(hasRivalJoins ? joining : joined);
+    StoredClusterState fork = first.createSuccessor(joined, 2);
+
+    ClusterState rebuilt = rebuildFromCopies(first.createSuccessor(joined, 1), fork, fork);
+
+    assertThat(rebuilt.getNode("c1").minDiskIncarnation() > INCARNATION).isEqualTo(hasRivalJoins);
+  }
+
+  private static ClusterState createStateWithStartedThirdNode() {
+    ClusterState initial = createInitialState(1);
+    return initial.withNode(initial.getNode("c1").withIncarnation(INCARNATION));
   }
 
   @Test

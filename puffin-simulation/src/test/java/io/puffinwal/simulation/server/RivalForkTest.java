@@ -98,6 +98,9 @@ class RivalForkTest extends RebuildFixture {
     startNodes(nodeIds);
 
     assertThat(rebuildRivalFork().rivalPartitions()).containsExactly(0);
+    assertThat(cluster.getState().partitions())
+        .map(Membership::hasConflict)
+        .containsExactly(true, false);
 
     resolveConflicts(nodeIds.stream().filter(id -> !id.equals(metadataNodeIds.getLast())).toList());
     assertThat(listPayloads(pollPages(openConsumer(name))))

@@ -13,6 +13,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
@@ -55,9 +56,7 @@ class UnforkedConflictTest extends RebuildFixture {
     MetadataEntry entry = MetadataEntry.NONE.startEpoch(1, 1, 0, 0).startEpoch(2, 2, 5, 0);
     commitOnThirdNode(metadataLogId, 2, 1, MetadataEntryCodec.encode(entry));
     PuffinClient client = createClient(cluster.createProcess("operator"), 8);
-    for (int count = 0; count < 20; count++) {
-      waitForResult(waitForResult(client.openWriter(LOG_NAME)).appendRecord(new byte[1]));
-    }
+    writeEpochs(client, 20);
     assertThat(hasConflict()).isFalse();
 
     reconnect.run();
@@ -69,6 +68,46 @@ class UnforkedConflictTest extends RebuildFixture {
     killNodes(List.of("a0"));
     assertThat(waitForResult(waitForResult(client.openWriter(LOG_NAME)).appendRecord(new byte[1])))
         .isEqualTo(20);
+  }
+
+  /** Node c0 lists epochs that the others have archived, and no node can read an archive. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unavailableArchiveOfOneHistoryIsNoConflictAndBlocksNoJoin(boolean remainsVoter) {
+    PuffinClient client = createClient(cluster.createProcess("operator"), 8);
+    writeEpochs(client, 15);
+    cluster.runFor(SETTLING_DURATION);
+    Runnable endOutage = remainsVoter ? cluster.metadata.addOutage(_ -> true) : () -> {};
+    Runnable reconnect = isolateThirdNode();
+    writeEpochs(client, 20);
+    cluster
+        .machines
+        .getNetwork()
+        .addDropFilter(
+            delivery ->
+                delivery.message() instanceof Read read
+                    && read.id().isArchive()
+                    && delivery.sender().getHost().isStorageNode());
+    if (!remainsVoter) {
+      cluster.startNode("c0");
+    }
+
+    reconnect.run();
+    cluster.runFor(SETTLING_DURATION);
+    endOutage.run();
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(hasConflict()).isFalse();
+    assertThat(cluster.getState().partitions())
+        .allMatch(membership -> membership.countVoters() == 3);
+    killNodes(List.of("a0"));
+    assertThat(waitForResult(client.openWriter(LOG_NAME)).getSettledEndSequence()).isEqualTo(35);
+  }
+
+  private void writeEpochs(PuffinClient client, int epochCount) {
+    for (int count = 0; count < epochCount; count++) {
+      waitForResult(waitForResult(client.openWriter(LOG_NAME)).appendRecord(new byte[1]));
+    }
   }
 
   /** R9: an open that all voters answer leaves no marker. */
@@ -95,6 +134,7 @@ class UnforkedConflictTest extends RebuildFixture {
     cluster.runFor(SETTLING_DURATION);
 
     assertThat(hasConflict()).isTrue();
+    assertThat(cluster.getState().getMembership(1 - segmentId.partition()).hasConflict()).isFalse();
   }
 
   /**
