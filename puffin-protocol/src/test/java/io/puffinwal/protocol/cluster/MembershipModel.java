@@ -102,6 +102,12 @@ final class MembershipModel {
   private int lostEntryReadCount;
   private boolean isViolated;
 
+  /** The faulty minority is this zone and the following ones, in cyclic order. */
+  private int firstFaultyZone;
+
+  private int faultMoveCount;
+  private boolean movesFaults;
+
   MembershipModel(long seed, int zoneCount, int nodesPerZone) {
     random = new SplittableRandom(seed).split();
     this.zoneCount = zoneCount;
@@ -138,6 +144,12 @@ final class MembershipModel {
    * phases alone hardly ever do that.
    */
   MembershipModel replaceLostMember() {
+    startReplacement();
+    nodes.forEach(node -> node.isRunning &= drawPercent(30));
+    return this;
+  }
+
+  private void startReplacement() {
     startOperation();
     Node lost = nodes.get(0);
     lost.disk = lost.snapshots.get(0);
@@ -150,8 +162,39 @@ final class MembershipModel {
     Membership vacated = latest.membership.removeVoter(zoneCount - 1, nodes.get(zoneCount - 1).id);
     writeState(latest, vacated.removeVoter(0, substitute.id).proposeSet(target));
     startRead(substitute);
-    nodes.forEach(node -> node.isRunning &= drawPercent(30));
+  }
+
+  /**
+   * Like {@link #replaceLostMember}, but the other vacant zone joins too, and the lost member then
+   * starts to rejoin. From then on, other zones may become the faulty ones whenever health
+   * succeeds.
+   */
+  MembershipModel replaceLostMemberAndMoveFaults() {
+    startReplacement();
+    startRead(nodes.get(zoneCount - 1));
+    movesFaults = true;
+    moveFaultsIfHealthy();
+    nodes.forEach(node -> node.snapshots.add(node.disk));
+    startJoin(nodes.get(0));
     return this;
+  }
+
+  /** Returns how often health has succeeded and the faulty zones were drawn again. */
+  int getFaultMoveCount() {
+    return faultMoveCount;
+  }
+
+  /**
+   * Requires a voter in every zone, and every node at the latest state. The health check requires
+   * the latter only of voters, which does not suffice (KI-341).
+   */
+  private void moveFaultsIfHealthy() {
+    if (movesFaults
+        && latest.membership.countVoters() == zoneCount
+        && nodes.stream().allMatch(node -> node.storeState(latest) && node.disk.state == latest)) {
+      firstFaultyZone = random.nextInt(zoneCount);
+      faultMoveCount++;
+    }
   }
 
   /** Each phase has its own reachable nodes and may start with a fault. */
@@ -172,6 +215,7 @@ final class MembershipModel {
         for (int stepCount = random.nextInt(8 * zoneCount); stepCount >= 0; stepCount--) {
           runStep();
         }
+        moveFaultsIfHealthy();
       }
     }
     return this;
@@ -181,7 +225,9 @@ final class MembershipModel {
     boolean isRollback = drawPercent(35);
     int age = random.nextInt(1 << random.nextInt(5));
     for (Node node : nodes) {
-      if (isRollback && node.zoneIndex < zoneCount / 2 && drawPercent(70)) {
+      if (isRollback
+          && Math.floorMod(node.zoneIndex - firstFaultyZone, zoneCount) < zoneCount / 2
+          && drawPercent(70)) {
         node.isDiskEmpty |= drawPercent(10);
         node.disk =
             node.snapshots.get(node.isDiskEmpty ? 0 : Math.max(0, node.snapshots.size() - 1 - age));

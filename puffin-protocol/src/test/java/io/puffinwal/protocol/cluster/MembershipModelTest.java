@@ -3,6 +3,7 @@ package io.puffinwal.protocol.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,5 +34,19 @@ class MembershipModelTest {
       lostEntryReadCount += model.getLostEntryReadCount();
     }
     assertThat(lostEntryReadCount).isPositive();
+  }
+
+  @Test
+  void anyTwoQuorumsIntersectIfOtherZonesFailAfterHealthHasSucceeded() {
+    long faultMoveCount = 0;
+    for (long seed = 0; seed < SEED_COUNT / 2; seed++) {
+      MembershipModel model =
+          new MembershipModel(seed, /* zoneCount= */ 3, /* nodesPerZone= */ 2)
+              .replaceLostMemberAndMoveFaults()
+              .runPhases();
+      assertThat(model.isViolated()).as("seed=%d", seed).isFalse();
+      faultMoveCount += model.getFaultMoveCount();
+    }
+    assertThat(faultMoveCount).isPositive();
   }
 }

@@ -7,6 +7,8 @@ import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.Violation;
+import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -131,6 +133,93 @@ class LostMemberScenarioTest extends Scenario {
     assertThat(openWriter().getSettledEndSequence()).isEqualTo(2 * RECORD_COUNT);
   }
 
+  /** The metadata store and zone B return to a state whose lost entry the last join has cleared. */
+  @RepeatedTest(SEED_COUNT)
+  void restoredLostEntryLosesNoRecordOfTheRejoinedMember() {
+    SimulatedNode replaced = restartClusterWithoutVoterOfZoneA();
+    Runnable resumeBarriers = suspendBarriers();
+    Runnable resumeJoins = joinZonesAAndB(replaced);
+    assertThat(cluster.getState().getMembership(0).commitSet().entries())
+        .anyMatch(CommitSet.Entry::isLost);
+    var backup = cluster.getMetadata().copyValues();
+    SimulatedNode rolledBack = getVoter(ZONE_B);
+    var snapshot = rolledBack.getDisk().createSnapshot();
+    resumeJoins.run();
+    replaced.wipeDisk();
+    replaced.start();
+    waitUntil(() -> cluster.getOperator().findHealthProblem() == null);
+
+    cluster.moveVoter(0, replaced);
+    waitUntil(() -> getVoter(ZONE_A) == replaced && getMember(ZONE_A).isVoter());
+    cluster.listNodes().stream()
+        .filter(node -> node != replaced && node != rolledBack)
+        .forEach(SimulatedNode::losePower);
+    commitRecords(writer, RECORD_COUNT);
+    killClient(writer.getClient());
+    replaced.losePower();
+    rolledBack.rollBackDisk(snapshot);
+    cluster.restoreMetadata(backup);
+    resumeBarriers.run();
+    cluster.listNodes().stream().filter(node -> node != replaced).forEach(SimulatedNode::start);
+    runMillis(15_000);
+
+    assertThat(cluster.getOperator().findHealthProblem()).contains("metadata store is older");
+    replaced.start();
+    waitUntil(cluster::hasAllVoters);
+    assertThat(openWriter().getSettledEndSequence()).isEqualTo(2 * RECORD_COUNT);
+  }
+
+  /**
+   * Health has succeeded since the loss in zone A. The backup precedes that, and the replaced voter
+   * of zone C has learned nothing since.
+   */
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R20: a lost member counts as having answered, although it may have rejoined",
+      withExceptions = Violation.class)
+  void joinWaitsForALostMemberThatHasRejoinedSinceTheBackup() {
+    startCluster(2);
+    expectsProgress = false;
+    writer = openWriter();
+    commitRecords(writer, RECORD_COUNT);
+    SimulatedNode lost = getVoter(ZONE_A);
+    SimulatedNode rolledBack = getVoter(ZONE_B);
+    SimulatedNode replaced = getVoter(ZONE_C);
+    List<SimulatedNode> spares =
+        cluster.listNodes().stream()
+            .filter(node -> !List.of(lost, rolledBack, replaced).contains(node))
+            .toList();
+    spares.forEach(SimulatedNode::losePower);
+    runMillis(15_000);
+    Runnable resumeJoins = suspendJoins(ZONE_A);
+    lost.wipeDisk();
+    lost.start();
+    waitUntil(() -> getMember(ZONE_A).isLost());
+    runMillis(3000);
+    var backup = cluster.getMetadata().copyValues();
+    var snapshot = rolledBack.getDisk().createSnapshot();
+    resumeJoins.run();
+    waitUntil(() -> getMember(ZONE_A).isVoter());
+    replaced.losePower();
+    spares.forEach(SimulatedNode::start);
+    waitUntil(() -> cluster.getOperator().findHealthProblem() == null);
+    commitRecords(writer, RECORD_COUNT);
+    killClient(writer.getClient());
+
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+    rolledBack.rollBackDisk(snapshot);
+    cluster.restoreMetadata(backup);
+    rolledBack.start();
+    replaced.start();
+    runMillis(15_000);
+
+    Operation<SimulatedWriter> open = startClient().openWriter(log, 0);
+    runMillis(5000);
+
+    assertThat(open.isSuccessful()).isFalse();
+  }
+
   @RepeatedTest(1)
   void stateOfFeatureLevel5HasNoLostEntry() {
     SimulatedNode missing = restartClusterWithoutVoterOfZoneA();
@@ -160,16 +249,25 @@ class LostMemberScenarioTest extends Scenario {
 
   /** Keeps {@code missing} in the commit set until the returned task runs. */
   private Runnable joinAllZonesWithoutABarrier(SimulatedNode missing) {
-    Runnable resumeBarriers =
-        dropMessages(
-            matchType(MessageType.JOIN_READ)
-                .and(delivery -> getMember(delivery.sender().getHost().zoneIndex()).isVoter()));
+    Runnable resumeBarriers = suspendBarriers();
+    joinZonesAAndB(missing).run();
+    waitUntil(() -> getMember(ZONE_C).isVoter());
+    return resumeBarriers;
+  }
+
+  /** Keeps zone C vacant until the returned task runs. */
+  private Runnable joinZonesAAndB(SimulatedNode missing) {
     Runnable resumeJoins = suspendJoins(ZONE_C);
     trustRunningNodes(missing);
     waitUntil(() -> getMember(ZONE_A).isVoter() && getMember(ZONE_B).isVoter());
-    resumeJoins.run();
-    waitUntil(() -> getMember(ZONE_C).isVoter());
-    return resumeBarriers;
+    return resumeJoins;
+  }
+
+  /** Drops the reads of voters until the returned task runs. */
+  private Runnable suspendBarriers() {
+    return dropMessages(
+        matchType(MessageType.JOIN_READ)
+            .and(delivery -> getMember(delivery.sender().getHost().zoneIndex()).isVoter()));
   }
 
   /** Drops the reads of the zones' joiners until the returned task runs. */
