@@ -101,7 +101,8 @@ class RecordedLogTest {
                 "getSettledEndSequence", _ -> SETTLED_END)));
   }
 
-  @SuppressWarnings("unchecked") // The third argument of openStandby is the page handler.
+  // The third argument of openStandby is the page handler, and the proxy returns the future.
+  @SuppressWarnings({"unchecked", "FutureReturnValueIgnored"})
   private PuffinClient createClient(Runnable onTakeover) {
     Function<Object[], Object> takeOverLog =
         _ -> {
