@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.UUID;
@@ -232,6 +233,55 @@ class BackupInstanceTest {
         .map(ConsumerInfo::name)
         .isEqualTo(next.getConsumerNames());
     assertThat(Backup.listTimelines(store)).containsExactly(1, 2);
+  }
+
+  @Test
+  void instanceStopsAfterARollbackOfTheStoreAndANewTimelineCopiesTheRecordsAgain()
+      throws Exception {
+    BackupInstance first = startInstance("ledger/", null);
+    appendRecords("ledger/0", 2);
+    waitForWatermark();
+    first.close();
+    Map<String, byte[]> olderCopy = Map.copyOf(store.objects);
+    BackupInstance second = startInstance("ledger/", null);
+    appendRecords("ledger/0", 2);
+    waitUntil(() -> client.listLogCursors("ledger/0").join().getFirst().sequence() == 4);
+    second.close();
+    restoreStore(olderCopy);
+
+    assertThatThrownBy(() -> startInstance("ledger/", null).waitForTermination().join())
+        .hasMessageContainingAll("log=ledger/0 sequences=[2,4)", "--timeline 2");
+
+    instances.removeLast().close();
+    startInstance("ledger/", 2);
+    waitForWatermark();
+    assertThat(readSequences("ledger/0")).containsExactly(0L, 1L, 2L, 3L);
+  }
+
+  /** A limit that docs/operate/backup.md states. */
+  @Test
+  void rollbackOfTheStoreGoesUndetectedIfItLostOnlyADeletedLog() throws Exception {
+    BackupInstance first = startInstance("ledger/", null);
+    waitForWatermark();
+    first.close();
+    Map<String, byte[]> olderCopy = Map.copyOf(store.objects);
+    BackupInstance second = startInstance("ledger/", null);
+    appendRecords("ledger/deleted", 2).deleteLog().join();
+    assertThat(readSequences("ledger/deleted")).containsExactly(0L, 1L);
+    second.close();
+    restoreStore(olderCopy);
+
+    startInstance("ledger/", null);
+    appendRecords("ledger/later", 1);
+    waitForWatermark();
+
+    assertThat(describeLogs("")).containsExactly("ledger/deleted deleted", "ledger/later [0,1) 1");
+    assertThat(readSequences("ledger/deleted")).isEmpty();
+  }
+
+  private void restoreStore(Map<String, byte[]> objects) {
+    store.objects.clear();
+    store.objects.putAll(objects);
   }
 
   private BackupInstance startInstance(String logPrefix, @Nullable Integer timeline)

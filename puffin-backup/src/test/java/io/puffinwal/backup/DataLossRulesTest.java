@@ -241,6 +241,31 @@ class DataLossRulesTest extends ShardFixture {
     assertThat(point.listLogs()).extracting(SourceLog::endSequence).containsExactly(2L);
   }
 
+  /** A limit that docs/operate/backup.md states. */
+  @Test
+  void restoreBeforeAMissingUploadFencesOnlyTheTokensBeforeThatUpload() throws Exception {
+    uploadRecords(uploader, 0, 1);
+    for (long epoch : new long[] {5, 7, 9}) {
+      long timeMillis = getTimestampMillis(epoch);
+      uploader.uploadEvents(
+          List.of(
+              new LogChange(LogChange.Kind.CREATED, LOG_NAME, epoch, 0, 0, 1, timeMillis),
+              new SlotProgress(shard.index(), timeMillis + 5000)));
+    }
+    List<ShardReader> shards = List.of(new ShardReader(shard, new ManifestCache()));
+    Instant timeInEpochOne = Instant.ofEpochMilli(getTimestampMillis(0) + 2000);
+    assertThat(RestorePlanner.planRestore(shards, timeInEpochOne, "").listLogs())
+        .extracting(SourceLog::endSequence, SourceLog::lastEpoch)
+        .containsExactly(tuple(1L, 9L));
+
+    // This upload has epoch 7.
+    store.objects.remove(shard.getKey(new RunId(2, 2)));
+
+    assertThat(RestorePlanner.planRestore(shards, timeInEpochOne, "").listLogs())
+        .extracting(SourceLog::endSequence, SourceLog::lastEpoch)
+        .containsExactly(tuple(1L, 5L));
+  }
+
   @Test
   void retentionKeepsWhatTheClusterHadNotTruncated() throws Exception {
     for (LogRecord record : createRecords(0, 3 * LONG_RUN_LENGTH)) {

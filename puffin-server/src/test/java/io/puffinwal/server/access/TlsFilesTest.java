@@ -15,6 +15,7 @@ import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -195,6 +197,34 @@ class TlsFilesTest {
     files.reloadFiles();
 
     assertThat(files.getMaterial().getCertificate()).isEqualTo(renewed.certificate);
+  }
+
+  /**
+   * The old file is a FIFO, so its reader blocks until the renewal has replaced the path. A second
+   * read would then return the key of the renewed certificate.
+   */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void readsKeyAndCertificateFromOneVersionOfACombinedFile() throws Exception {
+    Path file = directory.resolve("combined.pem");
+    assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+    var combinedSettings = new TlsSettings(file, file, settings.trustedCertificatesFile());
+    Identity renewed = issueIdentity(HOST, intermediate, -1, 1);
+    Path renewedFile =
+        Files.writeString(
+            directory.resolve("renewed.pem"),
+            formatPem(renewed.keys.getPrivate(), renewed.certificate, intermediate.certificate));
+
+    CompletableFuture<TlsMaterial> firstLoad =
+        CompletableFuture.supplyAsync(
+            () -> TlsMaterial.load(combinedSettings), Thread.ofPlatform().daemon()::start);
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      Files.move(renewedFile, file, StandardCopyOption.ATOMIC_MOVE);
+      writer.write(formatPem(leaf.keys.getPrivate(), leaf.certificate, intermediate.certificate));
+    }
+
+    assertThat(firstLoad.get().getCertificate()).isEqualTo(leaf.certificate);
+    assertThat(TlsMaterial.load(combinedSettings).getCertificate()).isEqualTo(renewed.certificate);
   }
 
   @ParameterizedTest

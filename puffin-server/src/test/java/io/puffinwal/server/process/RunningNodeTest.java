@@ -1,6 +1,7 @@
 package io.puffinwal.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
@@ -20,6 +21,7 @@ import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Trim;
+import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +30,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -165,6 +170,34 @@ class RunningNodeTest {
     assertThat(metrics.body()).isEqualTo("/metrics needs a client certificate\n");
     assertThat(cluster.sendAdminRequest("a1", "/health/live", false).statusCode()).isEqualTo(200);
     assertThat(cluster.sendAdminRequest("a1", "/health/ready", false).body()).isEqualTo("ready\n");
+  }
+
+  /**
+   * A client omits a certificate whose issuer the server has not requested, so this one has the
+   * name of the trusted issuer. Only its signature is invalid.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"/metrics", "/health/live"})
+  void refusesUntrustedCertificateOnTheAdminPort(String path, @TempDir Path directory)
+      throws Exception {
+    TlsSettings trustedTls = cluster.issueCertificate("auditor");
+    TlsSettings untrustedTls = signWithUntrustedKey(trustedTls, directory);
+
+    assertThatIOException()
+        .isThrownBy(() -> cluster.sendAdminRequest("a1", path, true, untrustedTls));
+    assertThat(cluster.sendAdminRequest("a1", path, true, trustedTls).statusCode()).isEqualTo(200);
+  }
+
+  /** Returns {@code tls} with a copy of its certificate that is signed by its own key. */
+  private static TlsSettings signWithUntrustedKey(TlsSettings tls, Path directory)
+      throws Exception {
+    TlsMaterial material = TlsMaterial.load(tls);
+    var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(material.privateKey());
+    Path certificateFile = directory.resolve("untrusted.crt");
+    try (var writer = new JcaPEMWriter(Files.newBufferedWriter(certificateFile))) {
+      writer.writeObject(new JcaX509v3CertificateBuilder(material.getCertificate()).build(signer));
+    }
+    return new TlsSettings(certificateFile, tls.privateKeyFile(), tls.trustedCertificatesFile());
   }
 
   @ParameterizedTest
