@@ -36,6 +36,7 @@ Each time ends when all running servers serve again.
 | The election connections are dropped, and the leader is killed; three times | No leader after 120 s | 2.6, 2.6 and 2.6 s | 2.9, 2.7 and 2.7 s |
 | A running follower gets a new address; servers 1 and 2 | Server 1 had not rejoined after 120 s | 4.3 and 4.3 s | 6.4 and 6.2 s |
 | The running leader gets a new address | Not run | 4.5 s | 4.6 s |
+| The end of a silent partition of the leader that lasted 65 s | 44.5 and 45.6 s, presumably TCP's retransmission backoff | 0.6 s | 0.9 s |
 | The leader is killed after 300 idle seconds, with intact connections | Not run | 0.4 s | 0.4 s |
 
 During those 300 s, no server logged a line, and all election connections kept their ports. Both tests of `ElectionConnectionTest` time out without the change.
