@@ -62,6 +62,11 @@ I expected less code. The six deleted classes had 466 lines, and the new package
 An import is refused beyond the estimate plus 2 s, which covers an error of 1 s in each of two clusters. While the estimate is unconfirmed, the check uses the local clock that has advanced more, so that a suspension refuses
 no valid record. A jumped clock can then admit a future time, so such an import is held too, and limited to the confirmed time plus 2 s.
 
+That limit contradicts the promise of a refusal (KI-350). The call assigns a sequence before a quorum has answered, and cannot distinguish a jump from a suspension or a pause. A refusal would therefore have to block the call, or stop the writer.
+
+`log import --cap-timestamps` at first lowered each timestamp to its machine's clock. With that clock an hour ahead, through libfaketime, the client refused the lowered timestamps and the import failed. A slow clock would have lowered valid ones.
+The import now offers each timestamp unchanged, and appends a refused batch with the cluster's time. The same run then completed. The check before an import still uses the machine's clock, because the client's API does not expose the cluster's time (KI-351).
+
 ## Logs that are already in the future
 
 | Option | Assessment |

@@ -184,21 +184,28 @@ final class LogRestorer {
   }
 
   /** Throws the failure of a writer that has stopped. */
-  private boolean tryAppendBatch(LogWriter writer, List<byte[]> batch, long sourceTimestampMillis) {
-    long timestampMillis =
-        Math.min(
-            sourceTimestampMillis,
-            settings.capsTimestamps() ? System.currentTimeMillis() : Long.MAX_VALUE);
+  private boolean tryAppendBatch(LogWriter writer, List<byte[]> batch, long timestampMillis) {
     try {
-      // Single records need no feature level.
-      CompletableFuture<Long> outcome =
-          batch.size() == 1
-              ? writer.importRecord(batch.getFirst(), timestampMillis)
-              : writer.importBatch(batch, timestampMillis);
-      var _ = outcome.getNow(0L);
+      var _ = importBatch(writer, batch, timestampMillis).getNow(0L);
       return true;
     } catch (BackpressureException e) {
       return false;
+    }
+  }
+
+  /** Single records need no feature level. */
+  private CompletableFuture<Long> importBatch(
+      LogWriter writer, List<byte[]> batch, long timestampMillis) {
+    try {
+      return batch.size() == 1
+          ? writer.importRecord(batch.getFirst(), timestampMillis)
+          : writer.importBatch(batch, timestampMillis);
+    } catch (IllegalArgumentException e) {
+      if (!settings.capsTimestamps()) {
+        throw e;
+      }
+      // R28: an append gets the cluster's time, from which this machine's clock may differ.
+      return batch.size() == 1 ? writer.appendRecord(batch.getFirst()) : writer.appendBatch(batch);
     }
   }
 

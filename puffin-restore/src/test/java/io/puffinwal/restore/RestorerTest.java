@@ -14,6 +14,8 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.testkit.TestCluster;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class RestorerTest {
@@ -233,6 +236,75 @@ class RestorerTest {
         .isBetween(1L, System.currentTimeMillis());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void capsTimestampsAlthoughTheLocalClockIsAheadOfTheCluster(int recordsPerBatch)
+      throws IOException {
+    batchSize = recordsPerBatch;
+    long futureMillis = System.currentTimeMillis() + Duration.ofDays(365).toMillis();
+    SourceLog log = new SourceLog("ledger/future", 0, 0, 4, false, 1, 0, futureMillis);
+    long clusterMillis = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
+    capsTimestamps = true;
+
+    restoreAtClusterTime(log, clusterMillis);
+
+    assertThat(client.openReader(log.name()).readRecords(0, 4, 1000).join())
+        .hasSize(4)
+        .allSatisfy(
+            record -> {
+              assertThat(record.payload()).isEqualTo(createPayload(record.sequence()));
+              assertThat(record.endsBatch()).isEqualTo((record.sequence() + 1) % batchSize == 0);
+              assertThat(record.timestampMillis()).isBetween(clusterMillis, futureMillis - 1000);
+            });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-351: the check before the restore uses the local clock",
+      withExceptions = AssertionError.class)
+  void refusesAFutureRecordBeforeAnyChangeAlthoughTheLocalClockIsAheadOfTheCluster() {
+    long nowMillis = System.currentTimeMillis();
+    SourceLog log = new SourceLog("ledger/future", 0, 0, 4, false, 1, 0, nowMillis);
+
+    assertThatThrownBy(() -> restoreAtClusterTime(log, nowMillis - Duration.ofHours(1).toMillis()))
+        .hasMessageContaining("Nothing was changed");
+  }
+
+  private void restoreAtClusterTime(SourceLog log, long clusterMillis) throws IOException {
+    PuffinClient proxyClient =
+        createProxy(
+            PuffinClient.class,
+            (_, method, arguments) ->
+                method.getName().equals("openWriter")
+                    ? client
+                        .openWriter(log.name())
+                        .thenApply(writer -> limitImportTime(writer, clusterMillis))
+                    : method.invoke(client, arguments));
+    RestoreSource source = createSource(List.of(log));
+    var restorer =
+        new LogRestorer(proxyClient, source, log, new RestoreSettings(TIMEOUT, capsTimestamps));
+    restorer.verifyTarget(new ConsumerRestorer(proxyClient, source));
+    restorer.restoreRecords(_ -> {});
+  }
+
+  /** Returns a writer that refuses imports as in a cluster whose time is {@code clusterMillis}. */
+  private static LogWriter limitImportTime(LogWriter writer, long clusterMillis) {
+    return createProxy(
+        LogWriter.class,
+        (_, method, arguments) -> {
+          if (method.getName().startsWith("import") && (long) arguments[1] > clusterMillis) {
+            throw new IllegalArgumentException(
+                "timestampMillis=%s exceeds clusterMillis=%d"
+                    .formatted(arguments[1], clusterMillis));
+          }
+          return method.invoke(writer, arguments);
+        });
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
   private void assertRange(SourceLog log) {
     assertThat(client.openReader(log.name()).getRange().join())
         .extracting(LogRange::startSequenceInclusive, LogRange::endSequenceExclusive)
@@ -259,34 +331,36 @@ class RestorerTest {
     return PuffinClient.createBuilder(cluster.getEndpoints()).setOperationTimeout(TIMEOUT);
   }
 
-  private void restore(List<SourceLog> logs, SourceConsumer... consumers) {
-    var source =
-        new RestoreSource() {
-          @Override
-          public List<SourceLog> listLogs() {
-            return logs;
-          }
+  private RestoreSource createSource(List<SourceLog> logs, SourceConsumer... consumers) {
+    return new RestoreSource() {
+      @Override
+      public List<SourceLog> listLogs() {
+        return logs;
+      }
 
-          @Override
-          public List<SourceConsumer> listConsumers() {
-            return List.of(consumers);
-          }
+      @Override
+      public List<SourceConsumer> listConsumers() {
+        return List.of(consumers);
+      }
 
-          @Override
-          public RecordReader openRecords(SourceLog log, long startSequence) {
-            var sequences = LongStream.range(startSequence, log.endSequence()).iterator();
-            return () -> {
-              if (remainingStepCount.getAndDecrement() <= 0) {
-                throw new IOException("Injected failure of the source");
-              }
-              long sequence = sequences.nextLong();
-              return new SourceRecord(
-                  createPayload(sequence),
-                  log.lastTimestampMillis() - (log.endSequence() - 1 - sequence) / batchSize,
-                  (sequence + 1) % batchSize == 0);
-            };
+      @Override
+      public RecordReader openRecords(SourceLog log, long startSequence) {
+        var sequences = LongStream.range(startSequence, log.endSequence()).iterator();
+        return () -> {
+          if (remainingStepCount.getAndDecrement() <= 0) {
+            throw new IOException("Injected failure of the source");
           }
+          long sequence = sequences.nextLong();
+          return new SourceRecord(
+              createPayload(sequence),
+              log.lastTimestampMillis() - (log.endSequence() - 1 - sequence) / batchSize,
+              (sequence + 1) % batchSize == 0);
         };
+      }
+    };
+  }
+
+  private void restore(List<SourceLog> logs, SourceConsumer... consumers) {
     var admin =
         new RestoreAdmin() {
           @Override
@@ -305,7 +379,7 @@ class RestorerTest {
             assignedNames.add(consumer.name());
           }
         };
-    new Restorer(source, admin, new RestoreSettings(TIMEOUT, capsTimestamps))
+    new Restorer(createSource(logs, consumers), admin, new RestoreSettings(TIMEOUT, capsTimestamps))
         .restoreSource(createBuilder());
   }
 

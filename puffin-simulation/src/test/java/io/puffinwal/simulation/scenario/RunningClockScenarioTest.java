@@ -1,6 +1,7 @@
 package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
@@ -12,6 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R28: a writer's clock becomes wrong after its open. */
 class RunningClockScenarioTest extends DirectClientScenario {
@@ -256,6 +260,20 @@ class RunningClockScenarioTest extends DirectClientScenario {
     long sequence = waitForResult(writer.importRecord(new byte[1], process.getWallClockMillis()));
 
     assertThat(readTimestampMillis(sequence) - getTrueMillis()).isBetween(0L, 3_100L);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "KI-350: the import is accepted before a quorum has confirmed the time",
+      withExceptions = AssertionError.class)
+  void importOfAJumpedClocksTimeIsRefused() {
+    startWriter();
+    process.stepClock(Duration.ofDays(1).toNanos());
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> waitForResult(writer.importRecord(new byte[1], process.getWallClockMillis())));
   }
 
   @RepeatedTest(2)
