@@ -185,6 +185,18 @@ public interface LogStore {
   void probeDisk();
 
   /**
+   * While {@code isPaused} is true, compaction starts no write. The journal may need the space that
+   * it frees, so the caller must limit the pause.
+   */
+  void setBackgroundWritesPaused(boolean isPaused);
+
+  /** Returns true if the caller's own background writes, such as repair, must wait too. */
+  boolean areBackgroundWritesPaused();
+
+  /** Returns true while the disk has a write of compaction in progress. */
+  boolean isWritingArchive();
+
+  /**
    * Makes one durable write and checks all files now. {@code onVerified} runs after any damage that
    * this finds has been reported, and never if the store fails.
    */

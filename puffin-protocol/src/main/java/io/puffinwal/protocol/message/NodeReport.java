@@ -24,7 +24,7 @@ import java.util.List;
  * @param isReadStalled true if a read of its disk has exceeded the read timeout
  * @param missingOrphanRecordCount the part of {@code missingRecordCount} in segments that their log
  *     will never list (R15)
- * @param isDiskSaturated true if its recent fsyncs were slow only because of their size
+ * @param isDiskSaturated true if its recent fsyncs were slow only because of large writes
  * @param failingVoterIds the voters that have failed its repair requests on every route for 5 s,
  *     and so keep its tombstones from expiring (R15); empty below feature level 6
  * @param hasBlockingTombstones true if it is at its replica limit and has tombstones; false below

@@ -1,6 +1,7 @@
 package io.puffinwal.server.controller;
 
 import io.puffinwal.protocol.message.NodeReport;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -30,6 +31,10 @@ final class OutlierDetector {
   /** A saturated disk is faulty if it writes less than this share of the highest rate. */
   private static final double MIN_SATURATED_RATE_SHARE = 0.5;
 
+  /** The reported write rate is a moving average, which shows a saturation only after this time. */
+  private static final long RATE_SETTLING_TICKS =
+      ControllerSettings.toTicks(Duration.ofMillis(1500));
+
   /** A node's latency shows its recovery only if it writes this share of the nodes' mean rate. */
   private static final double MIN_LOAD_SHARE = 0.5;
 
@@ -54,6 +59,9 @@ final class OutlierDetector {
   private static final class History {
     /** Rises in each slow tick and falls in each other one, so intermittent slowness adds up. */
     long slowTicks;
+
+    /** The same for its fsync latency alone, also while its disk is saturated. */
+    long slowDiskTicks;
 
     /** The consecutive ticks with a normal latency at a normal load. */
     long recoveredTicks;
@@ -129,7 +137,12 @@ final class OutlierDetector {
     if (report.writtenBytesPerSecond() >= MIN_SATURATED_RATE_SHARE * maxBytesPerSecond) {
       history.highRateEndTick = tick + sustainedTicks;
     }
-    if (report.isDiskSaturated() && tick < history.highRateEndTick) {
+    double diskSeverity = computeSeverity(report.syncLatencyMicros());
+    boolean isDiskSlow = diskSeverity > 1;
+    history.slowDiskTicks =
+        Math.clamp(history.slowDiskTicks + (isDiskSlow ? 1 : -1), 0, sustainedTicks);
+    boolean isRateSettling = isDiskSlow && history.slowDiskTicks < RATE_SETTLING_TICKS;
+    if (report.isDiskSaturated() && (tick < history.highRateEndTick || isRateSettling)) {
       // A substitute would inherit the load, and with it the latency.
       history.slowTicks = 0;
       history.laggingEndTick = tick + sustainedTicks;
@@ -137,12 +150,10 @@ final class OutlierDetector {
       return;
     }
     double severity = computeSeverity(report.latencyMicros());
-    double diskSeverity = computeSeverity(report.syncLatencyMicros());
     history.slowTicks = Math.clamp(history.slowTicks + (severity > 1 ? 1 : -1), 0, sustainedTicks);
     if (severity > 1) {
       history.laggingEndTick = tick + sustainedTicks;
     }
-    boolean isDiskSlow = diskSeverity > 1;
     if (severity > 1 && !isDiskSlow && tick >= history.slowDiskEndTick) {
       history.recentLagEndTick = tick + settings.getRecentSlownessTicks();
     }

@@ -77,7 +77,10 @@ final class Backfiller {
     nextPassNanos = context.loop().getNanoTime();
     writer =
         new RepairWriter(
-            context.loop(), settings.bytesPerSecond(), context.durability()::runWhenDurable);
+            context.loop(),
+            settings.bytesPerSecond(),
+            context.durability()::runWhenDurable,
+            context.store()::areBackgroundWritesPaused);
     // One scheduling group gets half of a semaphore's capacity. The other half is for responses
     // that exceed their estimates.
     memory = new AsyncSemaphore(context.loop(), 2L * Read.WINDOW_BYTES);

@@ -4,6 +4,7 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.SchedulingGroup;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs the journal writes of copied records in the maintenance group, and bounds the delay that
@@ -19,22 +20,30 @@ final class RepairWriter {
   /** The window grows while copies are durable within this time, and shrinks otherwise. */
   private static final long TARGET_DELAY_NANOS = 5_000_000;
 
+  private static final long PAUSE_POLL_INTERVAL_NANOS = 1_000_000;
+
   private record Write(int sizeBytes, Runnable action) {}
 
   private final EventLoop loop;
   private final long bytesPerSecond;
   private final Executor whenDurable;
+  private final BooleanSupplier isPaused;
   private final ArrayDeque<Write> writes = new ArrayDeque<>();
   private int windowBytes = MIN_WINDOW_BYTES;
   private long pendingBytes;
   private long nextWriteNanos;
   private boolean isScheduled;
 
-  /** {@code whenDurable} runs a task once everything stored so far is durable. */
-  RepairWriter(EventLoop loop, long bytesPerSecond, Executor whenDurable) {
+  /**
+   * {@code whenDurable} runs a task once everything stored so far is durable. No write starts while
+   * {@code isPaused} returns true.
+   */
+  RepairWriter(
+      EventLoop loop, long bytesPerSecond, Executor whenDurable, BooleanSupplier isPaused) {
     this.loop = loop;
     this.bytesPerSecond = bytesPerSecond;
     this.whenDurable = whenDurable;
+    this.isPaused = isPaused;
     nextWriteNanos = loop.getNanoTime();
   }
 
@@ -57,16 +66,23 @@ final class RepairWriter {
       return;
     }
     isScheduled = true;
-    Runnable submit = () -> loop.executeInGroup(SchedulingGroup.MAINTENANCE, this::runWrites);
     long delayNanos = getRateDelayNanos();
     if (delayNanos > 0) {
-      loop.schedule(delayNanos, submit);
+      loop.schedule(delayNanos, this::submitTask);
     } else {
-      submit.run();
+      submitTask();
     }
   }
 
+  private void submitTask() {
+    loop.executeInGroup(SchedulingGroup.MAINTENANCE, this::runWrites);
+  }
+
   private void runWrites() {
+    if (isPaused.getAsBoolean()) {
+      loop.schedule(PAUSE_POLL_INTERVAL_NANOS, this::submitTask);
+      return;
+    }
     long startNanos = loop.getNanoTime();
     long previousBytes = pendingBytes;
     do {

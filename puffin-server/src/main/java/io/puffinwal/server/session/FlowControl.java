@@ -111,7 +111,7 @@ public final class FlowControl {
     return bytesByPrincipal;
   }
 
-  /** Returns true if the group commits are slow because of their size. */
+  /** Returns true if the group commits are slow only because of large writes. */
   public boolean isDiskSaturated() {
     return probe.isSaturated(loop.getNanoTime());
   }
@@ -124,10 +124,11 @@ public final class FlowControl {
     if (newStatistics.syncCount() == statistics.syncCount() + 1) {
       estimator.recordCommit(offset - durableOffset, durationNanos);
     }
-    probe.recordCommit(offset - durableOffset, durationNanos);
+    long nowNanos = loop.getNanoTime();
+    probe.recordCommit(
+        newStatistics.writtenBytes() - statistics.writtenBytes(), durationNanos, nowNanos);
     durableOffset = offset;
     statistics = newStatistics;
-    long nowNanos = loop.getNanoTime();
     if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
       intervalStartNanos = nowNanos;
       activeFlows.removeIf(flow -> !flow.finishInterval(nowNanos));

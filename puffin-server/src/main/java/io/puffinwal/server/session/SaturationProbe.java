@@ -6,8 +6,8 @@ import java.time.Duration;
 
 /**
  * Tells a saturated disk from a faulty one. Both take long for each group commit, and both have
- * large ones. So after a series of slow commits it holds the appends back until the journal is
- * drained, and times an empty commit, which only a saturated disk finishes quickly. See
+ * large ones. So after a series of slow commits it pauses appends, compaction and repair until the
+ * disk is idle, and times an empty commit, which only a saturated disk finishes quickly. See
  * journal/even-overload.md. Not thread-safe.
  */
 final class SaturationProbe {
@@ -30,6 +30,12 @@ final class SaturationProbe {
   /** On a saturated disk, the slow commits take at least this multiple of the empty one. */
   private static final int SATURATION_FACTOR = 4;
 
+  /** A commit does not end a series whose mean size is at least this multiple of its own. */
+  private static final int SIZE_FACTOR = 4;
+
+  /** Compaction and repair resume after this time, even if the probe has not finished. */
+  private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private enum Phase {
     IDLE,
     DRAINING,
@@ -44,9 +50,17 @@ final class SaturationProbe {
   private long saturationEndNanos;
   private long lastProbeNanos;
 
-  // The consecutive slow commits since the last probe.
+  // The series of slow commits since the last probe.
   private long slowCommitCount;
   private long slowCommitNanos;
+  private long slowCommitBytes;
+
+  /** The total duration of the other commits within the series. */
+  private long otherCommitNanos;
+
+  // At the start of the probe.
+  private long startWriteOffset;
+  private long startNanos;
 
   // At the start of the empty commit.
   private long startSyncCount;
@@ -70,26 +84,41 @@ final class SaturationProbe {
     return phase != Phase.IDLE;
   }
 
-  void recordCommit(long sizeBytes, long durationNanos) {
+  /**
+   * {@code sizeBytes} is all that the disk has written since the previous commit, because a commit
+   * also waits behind compaction.
+   */
+  void recordCommit(long sizeBytes, long durationNanos, long nowNanos) {
     if (isRunning()) {
       return;
     }
     if (durationNanos < SLOW_COMMIT_NANOS || sizeBytes < WriteWindowEstimator.SMALL_COMMIT_BYTES) {
-      slowCommitCount = 0;
-      slowCommitNanos = 0;
+      otherCommitNanos += durationNanos;
+      // Small commits fit between two background writes.
+      if (otherCommitNanos >= slowCommitNanos
+          || SIZE_FACTOR * sizeBytes * slowCommitCount > slowCommitBytes) {
+        resetSeries();
+      }
       intervalNanos = durationNanos < SLOW_COMMIT_NANOS ? MIN_INTERVAL_NANOS : intervalNanos;
       return;
     }
     slowCommitNanos += durationNanos;
+    slowCommitBytes += sizeBytes;
     // A single stall is no series.
     if (++slowCommitCount > 1 && slowCommitNanos >= intervalNanos) {
       phase = Phase.DRAINING;
+      startWriteOffset = store.getWriteOffset();
+      startNanos = nowNanos;
+      store.setBackgroundWritesPaused(true);
     }
   }
 
   /** {@code appendEndOffset} is the write offset after the last append. */
   void advanceProbe(long appendEndOffset, long nowNanos) {
-    if (phase == Phase.DRAINING && store.getDurableOffset() >= appendEndOffset) {
+    if (nowNanos - startNanos >= MAX_PAUSE_NANOS) {
+      store.setBackgroundWritesPaused(false);
+    }
+    if (phase == Phase.DRAINING && isDrained(appendEndOffset)) {
       StoreStatistics statistics = store.getStatistics();
       startSyncCount = statistics.syncCount();
       startSyncNanos = statistics.syncNanos();
@@ -102,13 +131,19 @@ final class SaturationProbe {
         finishProbe((statistics.syncNanos() - startSyncNanos) / syncCount, nowNanos);
       } else if (statistics.pendingSyncNanos() >= SLOW_COMMIT_NANOS) {
         phase = Phase.WAITING;
+        store.setBackgroundWritesPaused(false);
       }
     }
   }
 
+  private boolean isDrained(long appendEndOffset) {
+    return store.getDurableOffset() >= Math.max(appendEndOffset, startWriteOffset)
+        && !(store.areBackgroundWritesPaused() && store.isWritingArchive());
+  }
+
   private void finishProbe(long probeNanos, long nowNanos) {
     boolean isSaturated = SATURATION_FACTOR * probeNanos <= slowCommitNanos / slowCommitCount;
-    // A single slow probe may have waited behind a background write.
+    // A single slow probe may have waited behind a checkpoint or a metadata write.
     long latencyNanos = isSaturated ? probeNanos : Math.min(probeNanos, lastProbeNanos);
     lastProbeNanos = probeNanos;
     intervalNanos =
@@ -119,7 +154,14 @@ final class SaturationProbe {
       saturationEndNanos = nowNanos + intervalNanos + RESULT_LIFETIME_NANOS;
     }
     phase = Phase.IDLE;
+    store.setBackgroundWritesPaused(false);
+    resetSeries();
+  }
+
+  private void resetSeries() {
     slowCommitCount = 0;
     slowCommitNanos = 0;
+    slowCommitBytes = 0;
+    otherCommitNanos = 0;
   }
 }

@@ -63,7 +63,7 @@ class RepairWriterTest {
 
   private RepairWriter createWriter(long bytesPerSecond) {
     return new RepairWriter(
-        loop, bytesPerSecond, task -> loop.schedule(syncLatency.toNanos(), task));
+        loop, bytesPerSecond, task -> loop.schedule(syncLatency.toNanos(), task), () -> false);
   }
 
   private void runAppendTasks(Runnable onFinished) {

@@ -392,6 +392,21 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public void setBackgroundWritesPaused(boolean isPaused) {
+    streams.archive().setPaused(isPaused);
+  }
+
+  @Override
+  public boolean areBackgroundWritesPaused() {
+    return streams.archive().isPaused();
+  }
+
+  @Override
+  public boolean isWritingArchive() {
+    return streams.archive().isWriting();
+  }
+
+  @Override
   public void verifyDisk(Runnable onVerified) {
     journal.runWhenDurable(
         () ->

@@ -40,6 +40,7 @@ public final class DataStream {
   private long releasedBytes;
   private long writtenBytes;
   private boolean isWriting;
+  private boolean isPaused;
 
   DataStream(
       StreamFiles files,
@@ -91,6 +92,23 @@ public final class DataStream {
 
   public long getWrittenBytes() {
     return writtenBytes;
+  }
+
+  public boolean isWriting() {
+    return isWriting;
+  }
+
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  /** A paused stream finishes its write in progress, and starts no other. */
+  public void setPaused(boolean newIsPaused) {
+    boolean isResumed = isPaused && !newIsPaused;
+    isPaused = newIsPaused;
+    if (isResumed && !latch.isStopped()) {
+      continueWriting();
+    }
   }
 
   /** Returns the offset of the appended bytes. */
@@ -193,7 +211,7 @@ public final class DataStream {
         && hasFilesFor(flushes.element())) {
       flushes.remove().onDurable().run();
     }
-    if (isWriting || flushes.isEmpty() || latch.isStopped()) {
+    if (isWriting || isPaused || flushes.isEmpty() || latch.isStopped()) {
       return;
     }
     long start = getDurableOffset();
