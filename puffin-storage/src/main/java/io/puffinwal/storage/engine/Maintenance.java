@@ -59,6 +59,7 @@ final class Maintenance {
   private boolean wasFullAtCheckpoint;
   private double limitShare = 1;
   private long checkpointWriteOffset;
+  private long checkpointEndOffset;
   private long checkpointWriteCount;
   private long checkpointDiscardedBytes;
   private long checkpointIdleWriteOffset;
@@ -150,6 +151,7 @@ final class Maintenance {
         || context.journal().getWriteCount() - checkpointWriteCount
             >= limitShare * getMaxReplayedWriteCount()
         || getArchivedBytes() >= limitBytes
+        || getEmptyBatchBytes() >= Math.max(limitBytes, context.settings().fileBytes())
         || discardedBytes
             >= (usedBytes >= policy.getSoftLimitBytes()
                 ? policy.getMinCheckpointBytes()
@@ -171,6 +173,15 @@ final class Maintenance {
   /** Returns the size of the relocations whose sources only the next checkpoint can release. */
   private long getArchivedBytes() {
     return context.streams().archive().getDurableOffset() - checkpointArchiveOffset;
+  }
+
+  /**
+   * Returns the size of the batches since the last write or checkpoint. They are empty, so the
+   * write offset does not count them, but only a checkpoint releases their files.
+   */
+  private long getEmptyBatchBytes() {
+    return journalStream.getEndOffset()
+        - Math.max(context.journal().getWriteOffset(), checkpointEndOffset);
   }
 
   private double drawLimitShare() {
@@ -236,6 +247,7 @@ final class Maintenance {
 
   private void finishCheckpoint(Checkpointer.Result result) {
     isCheckpointing = false;
+    checkpointEndOffset = journalStream.getEndOffset();
     reclaimer.handleCheckpointEnd();
     policy.setSnapshotBytes(result.snapshotBytes());
     // A checkpoint that counted its own bytes could make the next one due.

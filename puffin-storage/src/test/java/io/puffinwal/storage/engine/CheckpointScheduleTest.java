@@ -97,6 +97,27 @@ class CheckpointScheduleTest {
     }
   }
 
+  /** Each health check and each probe of the disk writes an empty batch. */
+  @Test
+  void reclaimsTheEmptyBatchesOfAnIdleStore() {
+    StoreFixture fixture = new StoreFixture(1, SETTINGS, 1000);
+    fixture.appendRecords(fixture.getOrCreateLog(0), 1);
+    fixture.waitUntilDurable();
+    // The periodic checkpoints end once the last write is older than their interval.
+    fixture.loop.runFor(SETTINGS.checkpointInterval().multipliedBy(4));
+
+    // This ends before the scrub's next checkpoint.
+    long endBytes = fixture.store.getStatistics().writtenBytes() + SETTINGS.capacityBytes() / 2;
+    while (fixture.store.getStatistics().writtenBytes() < endBytes) {
+      fixture.store.probeDisk();
+      fixture.loop.runFor(Duration.ofMillis(1));
+
+      assertThat(fixture.store.getStatistics().usedBytes())
+          .isLessThan(2 * SETTINGS.checkpointBytes());
+    }
+    assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(0))).isEqualTo(1);
+  }
+
   /** Simulated time does not advance while the loop is busy, but other threads would run. */
   @SuppressWarnings("unchecked")
   private static void runTasksWithoutLatency(StoreFixture fixture) {
