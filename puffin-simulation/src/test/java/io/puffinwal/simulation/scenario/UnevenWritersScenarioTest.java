@@ -17,8 +17,6 @@ class UnevenWritersScenarioTest extends OccupancyScenario {
   /** The sum of the payloads that all threads append in one interval. */
   private static final int TOTAL_PAYLOAD_BYTES = 42_600;
 
-  private static final int TOTAL_PAYLOAD_BYTES_AT_79_PERCENT = 41_400;
-
   @Test
   @ExtendWith(FirstSeedResolver.class)
   @ExpectedToFail(
@@ -31,15 +29,6 @@ class UnevenWritersScenarioTest extends OccupancyScenario {
   @RepeatedTest(2)
   void sixThreadsCauseNoRefusalAndNoMove() {
     assertStablePlacement(6);
-  }
-
-  @RepeatedTest(5)
-  void threeThreadsCauseNoRefusalAt79Percent() {
-    fillNodes(3, TOTAL_PAYLOAD_BYTES_AT_79_PERCENT / 3, RETENTION_SECONDS);
-
-    runMillis(90_000);
-
-    assertThat(countPath(RarePath.APPEND_STORAGE_FULL)).as("refused appends").isZero();
   }
 
   private void assertStablePlacement(int clientCount) {

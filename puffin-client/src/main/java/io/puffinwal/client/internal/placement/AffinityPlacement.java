@@ -542,9 +542,6 @@ public final class AffinityPlacement implements Placement, Watcher {
     if (load.livePercent() >= nextPollPercent) {
       nextPollPercent = load.livePercent() + POLL_STEP_PERCENT;
       nextPollTick = cluster.getTick();
-    } else if (SpaceLimits.isNearlyFull(load)) {
-      // Another node of its zone may be emptying, which no declaration shows.
-      scheduleRetry();
     }
   }
 

@@ -7,10 +7,8 @@ import io.puffinwal.protocol.message.NodeLoad;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Compares partitions by the results of one poll. Immutable. */
 final class PartitionRanking {
@@ -24,9 +22,6 @@ final class PartitionRanking {
 
   /** A move must gain this share of one node's cost, so that noise causes none. */
   private static final double MIN_RELATIVE_GAIN = 0.2;
-
-  /** A move from a nearly full node must gain only as much as this difference in occupancy. */
-  private static final int MIN_GAIN_PERCENT = 3;
 
   private static final Comparator<Score> SCORE_ORDER =
       Comparator.comparingInt(Score::degradedCount).thenComparingLong(Score::cost);
@@ -104,30 +99,10 @@ final class PartitionRanking {
    */
   boolean improvesBalance(Score current, Score best) {
     double minGain =
-        relievesNearlyFullNode(current, best)
-            ? (double) ownKibPerSecond * MIN_GAIN_PERCENT / PERCENT_PER_WRITER
-            : Math.max(
-                ownKibPerSecond / 2.0, MIN_RELATIVE_GAIN * current.cost / state.zones().size());
+        Math.max(ownKibPerSecond / 2.0, MIN_RELATIVE_GAIN * current.cost / state.zones().size());
     return current.degradedCount == best.degradedCount
         && (current.degradedCount == 0 || lacksSpace(current))
         && current.cost - best.cost > minGain;
-  }
-
-  /**
-   * Returns true if {@code current} has a nearly full node, and the nodes of {@code best} have more
-   * space. Other writers' varying loads therefore cause no move back at the lower threshold.
-   */
-  private boolean relievesNearlyFullNode(Score current, Score best) {
-    return streamLoads(current).anyMatch(SpaceLimits::isNearlyFull)
-        && streamLoads(current).mapToInt(NodeLoad::livePercent).sum()
-            > streamLoads(best).mapToInt(NodeLoad::livePercent).sum() + MIN_GAIN_PERCENT;
-  }
-
-  private Stream<NodeLoad> streamLoads(Score score) {
-    return state.getMembership(score.partition).members().stream()
-        .filter(Member::isVoter)
-        .map(member -> loadByNodeId.get(member.nodeId()))
-        .filter(Objects::nonNull);
   }
 
   /** Returns true if a node of this client's partition is nearly full, or will be. */
