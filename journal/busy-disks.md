@@ -47,4 +47,5 @@ Six real nodes of 256 MiB, with modelled disks of 20 MB/s, received 20,000 recor
 ## Open
 
 - The probe now also runs on a disk of up to about 200 MB/s that compacts without a break, at most twice a second. Its effect on the p99 there was not measured.
+- A busy disk can also be reported for a stalled read, which a later stress run saw once. That was not examined.
 - The node that [its peers reported as down](open-leads-0.4.md) at twelve times the capacity is another mechanism, and was not examined.
