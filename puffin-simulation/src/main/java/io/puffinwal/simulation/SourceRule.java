@@ -79,7 +79,9 @@ record SourceRule(Membership membership, Set<String> downNodeIds) {
   }
 
   private boolean countsAsAnswered(CommitSet.Entry entry) {
-    return !downNodeIds.contains(entry.nodeId()) || isLost(entry) || entry.isLost();
+    return !downNodeIds.contains(entry.nodeId())
+        || (isLost(entry) && membership.members().get(entry.zoneIndex()).isGivenUp())
+        || entry.isLost();
   }
 
   private boolean isLost(CommitSet.Entry entry) {

@@ -29,8 +29,9 @@ public record CommitSet(List<Entry> entries, long installedMask, List<Long> pend
    * One node.
    *
    * @param isContinuous true if no process has started on the node since it joined or was named
-   * @param isLost true if the node was a lost member (R20) when a substitute replaced it. Set only
-   *     from feature level 6 on, and never together with {@code isContinuous}
+   * @param isLost true if the node was a given-up member (R20) when a substitute replaced it, and
+   *     has not started since. Set only from feature level 6 on, and never together with {@code
+   *     isContinuous}
    */
   public record Entry(int zoneIndex, String nodeId, boolean isContinuous, boolean isLost) {
     public Entry(int zoneIndex, String nodeId, boolean isContinuous) {
@@ -117,7 +118,7 @@ public record CommitSet(List<Entry> entries, long installedMask, List<Long> pend
    */
   long findUncoveredEntries(long answeredMask, long lostMask, int quorumSize) {
     long doubtfulMask = getFullMask() & ~(answeredMask & selectEntries(Entry::isContinuous));
-    if (countZones(doubtfulMask) >= quorumSize && (doubtfulMask & ~answeredMask & ~lostMask) != 0) {
+    if (countZones(doubtfulMask) >= quorumSize && (doubtfulMask & ~answeredMask) != 0) {
       return doubtfulMask;
     }
     return countZones(lostMask) >= quorumSize ? lostMask : 0;

@@ -15,10 +15,18 @@ public record Member(String nodeId, long memberId, State state, String targetNod
     VOTER,
     /** The zone is vacant, and no process has started on the last voter's node since it joined. */
     REMOVED,
-    /** The zone is vacant and the last voter has lost its protocol state (R20). */
+    /**
+     * The zone is vacant and the last voter has lost its protocol state (R20). No join waits for
+     * its node.
+     */
     LOST,
     /** The zone is vacant, and the last voter has restarted on a disk of unknown age (R21). */
-    RESTARTED
+    RESTARTED,
+    /**
+     * Like {@link #LOST}, but its node has started since, and may have rejoined in a history that
+     * the metadata store has lost. Joins need its answer (R21). Only from feature level 6 on.
+     */
+    LOST_AND_RESTARTED
   }
 
   public boolean isVoter() {
@@ -31,6 +39,11 @@ public record Member(String nodeId, long memberId, State state, String targetNod
   }
 
   public boolean isLost() {
+    return state == State.LOST || state == State.LOST_AND_RESTARTED;
+  }
+
+  /** Returns true if the member is lost, and counts as having answered a join. */
+  public boolean isGivenUp() {
     return state == State.LOST;
   }
 
@@ -52,6 +65,6 @@ public record Member(String nodeId, long memberId, State state, String targetNod
   @SuppressWarnings("EnumOrdinal") // The ordinals are part of the stored format.
   long addToHash(long hash) {
     long nodeHash = ((long) nodeId.hashCode() << 32) ^ targetNodeId.hashCode();
-    return Membership.mixHash(Membership.mixHash(hash, nodeHash), memberId << 2 | state.ordinal());
+    return Membership.mixHash(Membership.mixHash(hash, nodeHash), memberId << 2 ^ state.ordinal());
   }
 }

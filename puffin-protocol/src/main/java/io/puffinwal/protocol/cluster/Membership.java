@@ -181,6 +181,12 @@ public record Membership(
     return members.stream().anyMatch(member -> member.isLost() && member.nodeId().equals(nodeId));
   }
 
+  /** Like {@link #isLostMember}, but only if no join waits for the node. */
+  public boolean isGivenUpMember(String nodeId) {
+    return members.stream()
+        .anyMatch(member -> member.isGivenUp() && member.nodeId().equals(nodeId));
+  }
+
   /**
    * Returns true once a quorum of zones is installed, which the first start of a node does. In a
    * migrated state, joins do that, and need no proposal until then.
@@ -304,6 +310,23 @@ public record Membership(
         : result;
   }
 
+  /**
+   * R21: makes joins wait for a lost node again, which each start does from feature level 6 on. A
+   * running node may rejoin and commit in a history that the metadata store then loses.
+   */
+  public Membership requireAnswer(int zoneIndex, String nodeId) {
+    Member member = members.get(zoneIndex);
+    if (member.isGivenUp() && member.nodeId().equals(nodeId)) {
+      return changeState(zoneIndex, Member.State.LOST_AND_RESTARTED);
+    }
+    long lostMask = commitSet.selectEntries(CommitSet.Entry::isLost);
+    long remainingMask =
+        lostMask & ~commitSet.selectEntries(entry -> entry.nodeId().equals(nodeId));
+    return remainingMask == lostMask
+        ? this
+        : createSuccessor(members, commitSet.withLostEntries(remainingMask));
+  }
+
   /** Adds the last voters that are outside the commit set, as nodes that may have voted. */
   public Membership includeLastVoters() {
     return includeNodes(createCommitSet(members, -1));
@@ -361,7 +384,7 @@ public record Membership(
     CommitSet installed = CommitSet.createInstalled(entries);
     long lostMask =
         installed.selectEntries(
-            entry -> entry.isLost() || (entry.zoneIndex() == zoneIndex && hasLostState(entry)));
+            entry -> entry.isLost() || (entry.zoneIndex() == zoneIndex && isGivenUp(entry)));
     // Without a vacancy, health can succeed, and a fault in another zone must then be tolerated.
     // A lost node may rejoin in a history that the metadata store loses, and be its only witness.
     boolean hasVacancy = countVoters() + 1 < members.size();
@@ -449,19 +472,22 @@ public record Membership(
   private long findUncoveredEntries(Predicate<String> hasAnswered, boolean needsWitnesses) {
     // A replaced node answers with no replica, and a lost one could do that from an empty disk.
     long answeredMask =
-        commitSet.selectEntries(entry -> entry.isLost() || hasAnswered.test(entry.nodeId()));
+        commitSet.selectEntries(
+            entry -> entry.isLost() || isGivenUp(entry) || hasAnswered.test(entry.nodeId()));
     if (Long.bitCount(answeredMask & commitSet.selectEntries(this::isVoter)) >= getQuorumSize()) {
       return 0;
     }
     long lostMask = commitSet.selectEntries(this::hasLostState);
     return commitSet.findUncoveredEntries(answeredMask, lostMask, getQuorumSize())
-        | (needsWitnesses
-            ? commitSet.findUnwitnessedEntries(answeredMask | lostMask, getQuorumSize())
-            : 0);
+        | (needsWitnesses ? commitSet.findUnwitnessedEntries(answeredMask, getQuorumSize()) : 0);
   }
 
   private boolean hasLostState(CommitSet.Entry entry) {
     return !entry.isContinuous() && isLostMember(entry.nodeId());
+  }
+
+  private boolean isGivenUp(CommitSet.Entry entry) {
+    return !entry.isContinuous() && isGivenUpMember(entry.nodeId());
   }
 
   private boolean isMemberOrTarget(String nodeId) {

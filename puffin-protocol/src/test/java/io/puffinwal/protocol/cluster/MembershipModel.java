@@ -51,6 +51,9 @@ final class MembershipModel {
     boolean isRunning = true;
     boolean isDiskEmpty;
 
+    /** True from a rollback until the next start. */
+    boolean isDiskRolledBack;
+
     Node(String id, int zoneIndex, Disk disk) {
       this.id = id;
       this.zoneIndex = zoneIndex;
@@ -154,7 +157,9 @@ final class MembershipModel {
     Node lost = nodes.get(0);
     lost.disk = lost.snapshots.get(0);
     lost.isDiskEmpty = true;
-    startNode(lost);
+    lost.isRunning = false;
+    // An operator gives the node up while it is down.
+    writeState(latest, latest.membership.markLost(0));
     Node substitute = nodes.get(zoneCount);
     Map<String, Integer> target = new TreeMap<>();
     nodes.subList(0, zoneCount + 1).forEach(node -> target.put(node.id, node.zoneIndex));
@@ -175,7 +180,28 @@ final class MembershipModel {
     movesFaults = true;
     moveFaultsIfHealthy();
     nodes.forEach(node -> node.snapshots.add(node.disk));
+    startNode(nodes.get(0));
     startJoin(nodes.get(0));
+    return this;
+  }
+
+  /**
+   * A lost member rejoins, and the last zone's voter is replaced without learning that. From then
+   * on, other zones may become the faulty ones whenever health succeeds.
+   */
+  MembershipModel rejoinLostMemberAndMoveFaults() {
+    startOperation();
+    Node lost = nodes.get(0);
+    lost.disk = lost.snapshots.get(0);
+    lost.isDiskEmpty = true;
+    startNode(lost);
+    nodes.forEach(node -> node.snapshots.add(node.disk));
+    startJoin(lost);
+    Node replaced = nodes.get(zoneCount - 1);
+    reachableNodes = nodes.stream().filter(node -> node != replaced).toList();
+    startJoin(nodes.get(2 * zoneCount - 1));
+    movesFaults = true;
+    moveFaultsIfHealthy();
     return this;
   }
 
@@ -185,13 +211,16 @@ final class MembershipModel {
   }
 
   /**
-   * Requires a voter in every zone, and every node at the latest state. The health check requires
-   * the latter only of voters, which does not suffice (KI-341).
+   * Health requires a voter in every zone, each at the latest state. A disk stays faulty until its
+   * node has started on it.
    */
   private void moveFaultsIfHealthy() {
     if (movesFaults
+        && nodes.stream().noneMatch(node -> node.isDiskRolledBack)
         && latest.membership.countVoters() == zoneCount
-        && nodes.stream().allMatch(node -> node.storeState(latest) && node.disk.state == latest)) {
+        && nodes.stream()
+            .filter(node -> isVoter(latest.membership, node))
+            .allMatch(node -> node.storeState(latest) && node.disk.state == latest)) {
       firstFaultyZone = random.nextInt(zoneCount);
       faultMoveCount++;
     }
@@ -232,6 +261,7 @@ final class MembershipModel {
         node.disk =
             node.snapshots.get(node.isDiskEmpty ? 0 : Math.max(0, node.snapshots.size() - 1 - age));
         node.isRunning = false;
+        node.isDiskRolledBack = true;
       }
       node.isRunning &= !drawPercent(3);
     }
@@ -278,10 +308,16 @@ final class MembershipModel {
 
   private void startNode(Node node) {
     if (latest.descendsFrom(node.disk.state)) {
-      writeState(latest, latest.membership.restartNode(node.zoneIndex, node.id, node.isDiskEmpty));
+      writeState(
+          latest,
+          latest
+              .membership
+              .restartNode(node.zoneIndex, node.id, node.isDiskEmpty)
+              .requireAnswer(node.zoneIndex, node.id));
       node.incarnation++;
       node.isRunning = true;
       node.isDiskEmpty = false;
+      node.isDiskRolledBack = false;
       node.storeState(latest);
     }
   }

@@ -3,9 +3,9 @@ package io.puffinwal.protocol.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class MembershipModelTest {
@@ -36,14 +36,16 @@ class MembershipModelTest {
     assertThat(lostEntryReadCount).isPositive();
   }
 
-  @Test
-  void anyTwoQuorumsIntersectIfOtherZonesFailAfterHealthHasSucceeded() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anyTwoQuorumsIntersectIfOtherZonesFailAfterHealthHasSucceeded(boolean hasSubstitute) {
     long faultMoveCount = 0;
     for (long seed = 0; seed < SEED_COUNT / 2; seed++) {
-      MembershipModel model =
-          new MembershipModel(seed, /* zoneCount= */ 3, /* nodesPerZone= */ 2)
-              .replaceLostMemberAndMoveFaults()
-              .runPhases();
+      var model = new MembershipModel(seed, /* zoneCount= */ 3, /* nodesPerZone= */ 2);
+      (hasSubstitute
+              ? model.replaceLostMemberAndMoveFaults()
+              : model.rejoinLostMemberAndMoveFaults())
+          .runPhases();
       assertThat(model.isViolated()).as("seed=%d", seed).isFalse();
       faultMoveCount += model.getFaultMoveCount();
     }

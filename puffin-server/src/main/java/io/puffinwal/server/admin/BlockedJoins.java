@@ -72,7 +72,8 @@ final class BlockedJoins {
         listUncoveredNodes(
             partitions,
             (partition, nodeId) ->
-                !isAvailable(partition, nodeId) && !getMembership(partition).isLostMember(nodeId));
+                !isAvailable(partition, nodeId)
+                    && !getMembership(partition).isGivenUpMember(nodeId));
     List<String> survivorIds =
         listUncoveredNodes(
             partitions,

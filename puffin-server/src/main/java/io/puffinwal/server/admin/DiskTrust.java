@@ -73,7 +73,7 @@ final class DiskTrust {
     nodes.replaceAll(
         (nodeId, node) -> {
           boolean isAbandoned =
-              (after.isLostMember(nodeId) && !before.isLostMember(nodeId))
+              (after.isGivenUpMember(nodeId) && !before.isGivenUpMember(nodeId))
                   || (before.commitSet().containsNode(nodeId)
                       && !after.commitSet().containsNode(nodeId));
           if (affectsAllNodes(before, after) || isAbandoned) {

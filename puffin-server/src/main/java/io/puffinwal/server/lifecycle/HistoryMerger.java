@@ -104,7 +104,9 @@ final class HistoryMerger {
               new Member(
                   selected.nodeId(),
                   selected.memberId(),
-                  Member.State.LOST,
+                  selected.state() == Member.State.LOST_AND_RESTARTED
+                      ? selected.state()
+                      : member.state(),
                   selected.targetNodeId()));
         }
       }

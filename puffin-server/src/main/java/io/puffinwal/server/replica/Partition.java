@@ -104,7 +104,7 @@ public final class Partition {
 
   /** Returns true if this node holds the zone's last voter and its protocol state is intact. */
   public boolean isJoinSource() {
-    return getZoneMember().nodeId().equals(nodeId) && getZoneMember().state() != Member.State.LOST;
+    return getZoneMember().nodeId().equals(nodeId) && !getZoneMember().isLost();
   }
 
   /** Returns true if the zone is vacant and this node is to fill it. */

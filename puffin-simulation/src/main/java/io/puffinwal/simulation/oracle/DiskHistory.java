@@ -205,7 +205,7 @@ public final class DiskHistory {
       oracle.require(
           !isLatest
               || !member.nodeId().equals(nodeId)
-              || member.state() == Member.State.LOST
+              || member.isLost()
               || (!mustDeclareLoss && !member.isVoter()),
           Invariant.MEMBERSHIP,
           host,
@@ -503,7 +503,7 @@ public final class DiskHistory {
   private boolean holdsProtocolState(ClusterState state, QuorumLogId id) {
     Member member = state.getMembership(id.partition()).members().get(host.zoneIndex());
     return member.nodeId().equals(nodeId)
-        && member.state() != Member.State.LOST
+        && !member.isLost()
         && state.getNode(nodeId).incarnation() == incarnation;
   }
 

@@ -237,7 +237,7 @@ final class MembershipChecker {
               : before.state() == after.state()
                   || (next.generation() > previous.generation()
                       && !after.isVoter()
-                      && before.state() != Member.State.LOST),
+                      && (!before.isLost() || after.isLost())),
           Invariant.MEMBERSHIP,
           "Invalid change of partition",
           partition,
@@ -245,9 +245,7 @@ final class MembershipChecker {
           previous,
           "to",
           next);
-      oracle.countPathIf(
-          before.state() != after.state() && after.state() == Member.State.LOST,
-          RarePath.MEMBER_LOST);
+      oracle.countPathIf(!before.isLost() && after.isLost(), RarePath.MEMBER_LOST);
       if (isJoin) {
         oracle.countPathIf(!before.nodeId().equals(after.nodeId()), RarePath.VOTER_REPLACED);
         logsByPartition.getOrDefault(partition, List.of()).forEach(log -> checkOwners(log, next));
@@ -336,7 +334,7 @@ final class MembershipChecker {
     Map<Long, Integer> grantCountByLoser = new HashMap<>();
     for (Member member : membership.members()) {
       ReplicaState state = oracle.getLatestDisk(member.nodeId()).getDurableState(metadataLog.id);
-      if (member.state() != Member.State.LOST
+      if (!member.isLost()
           && state.promisedEpoch() == winner.epoch()
           && state.ownerId() != winner.ownerId()
           && state.ownerId() != ReplicaState.NO_OWNER) {

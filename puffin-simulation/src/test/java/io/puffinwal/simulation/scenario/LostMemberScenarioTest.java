@@ -7,7 +7,6 @@ import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.simulation.cluster.SimulatedNode;
-import io.puffinwal.simulation.runtime.Violation;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
@@ -173,14 +172,9 @@ class LostMemberScenarioTest extends Scenario {
    * Health has succeeded since the loss in zone A. The backup precedes that, and the replaced voter
    * of zone C has learned nothing since.
    */
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R20: a lost member counts as having answered, although it may have rejoined",
-      withExceptions = Violation.class)
+  @RepeatedTest(SEED_COUNT)
   void joinWaitsForALostMemberThatHasRejoinedSinceTheBackup() {
     startCluster(2);
-    expectsProgress = false;
     writer = openWriter();
     commitRecords(writer, RECORD_COUNT);
     SimulatedNode lost = getVoter(ZONE_A);
@@ -218,6 +212,50 @@ class LostMemberScenarioTest extends Scenario {
     runMillis(5000);
 
     assertThat(open.isSuccessful()).isFalse();
+    assertThat(cluster.getOperator().findHealthProblem())
+        .contains("SOURCE_MISSING", "Start or reconnect " + lost.getId());
+    cluster.listNodes().stream().filter(node -> !node.isUp()).forEach(SimulatedNode::start);
+    waitUntil(() -> cluster.getOperator().findHealthProblem() == null);
+    assertThat(openWriter().getSettledEndSequence()).isEqualTo(2 * RECORD_COUNT);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void trustDisksEndsTheWaitForALostMemberThatHasStarted() {
+    SimulatedNode missing =
+        restartClusterWithoutLostMemberOfZoneA(Release.RELEASE_040_FEATURE_LEVEL);
+    assertThat(cluster.getOperator().findHealthProblem())
+        .contains("SOURCE_MISSING", "Start or reconnect " + missing.getId(), "trust-disks");
+
+    trustRunningNodes(missing);
+
+    commitRecords(writer, RECORD_COUNT);
+    assertThat(replayLog()).isEqualTo(2 * RECORD_COUNT);
+  }
+
+  @RepeatedTest(1)
+  void stateOfFeatureLevel5HasNoRestartedLostMember() {
+    restartClusterWithoutLostMemberOfZoneA(Release.MIN_FEATURE_LEVEL);
+
+    assertThat(getMember(ZONE_A).isGivenUp()).isTrue();
+    commitRecords(writer, RECORD_COUNT);
+  }
+
+  /** Returns the only node of zone A, which has started on an empty disk and then stays down. */
+  private SimulatedNode restartClusterWithoutLostMemberOfZoneA(int featureLevel) {
+    startCluster(1);
+    cluster.changeState(state -> state.withFeatureLevel(featureLevel));
+    writer = openWriter();
+    commitRecords(writer, RECORD_COUNT);
+    SimulatedNode lost = getVoter(ZONE_A);
+    Runnable resumeJoins = suspendJoins(ZONE_A);
+    lost.wipeDisk();
+    lost.start();
+    waitUntil(() -> getMember(ZONE_A).isLost());
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+    resumeJoins.run();
+    cluster.listNodes().stream().filter(node -> node != lost).forEach(SimulatedNode::start);
+    runMillis(15_000);
+    return lost;
   }
 
   @RepeatedTest(1)

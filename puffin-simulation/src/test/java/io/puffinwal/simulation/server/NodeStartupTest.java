@@ -141,7 +141,7 @@ class NodeStartupTest extends MetadataFixture {
   @Test
   void marksEmptyDiskLost() {
     startProcess(formatDisk(CLUSTER_ID, "a0"));
-    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST_AND_RESTARTED);
   }
 
   @Test
@@ -156,7 +156,7 @@ class NodeStartupTest extends MetadataFixture {
                     .map(membership -> membership.removeVoter(0, "a0"))
                     .toList()));
     startProcess(oldDisk);
-    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST_AND_RESTARTED);
   }
 
   @Test
@@ -167,7 +167,7 @@ class NodeStartupTest extends MetadataFixture {
 
     startProcess(formatDisk(CLUSTER_ID, "a0"));
 
-    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST_AND_RESTARTED);
   }
 
   @Test
@@ -230,7 +230,7 @@ class NodeStartupTest extends MetadataFixture {
     NodeProcess second = startProcess(cloneFirstDisk());
 
     assertThat(second.fatalError).isNull();
-    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST_AND_RESTARTED);
     assertThat(getRecordedMark()).isEqualTo(second.store.getDurableMark());
   }
 
@@ -302,7 +302,7 @@ class NodeStartupTest extends MetadataFixture {
   @Test
   void marksDamagedDiskLost() {
     startProcess(createDamagedClone());
-    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST_AND_RESTARTED);
   }
 
   @Test
@@ -320,7 +320,7 @@ class NodeStartupTest extends MetadataFixture {
     assertThat(getMemberStates()).containsOnly(Member.State.RESTARTED);
     delayedWrites.getFirst().run();
     runUntilIdle();
-    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST_AND_RESTARTED);
   }
 
   @Test
