@@ -82,6 +82,18 @@ public record ClusterState(
     return zones.indexOf(getNode(nodeId).zone());
   }
 
+  /** Applies {@link Membership#requireAnswer} to every partition, from feature level 6 on. */
+  public ClusterState requireAnswers(String nodeId) {
+    if (featureLevel < Release.RELEASE_040_FEATURE_LEVEL) {
+      return this;
+    }
+    int zoneIndex = getZoneIndex(nodeId);
+    return withPartitions(
+        partitions.stream()
+            .map(membership -> membership.requireAnswer(zoneIndex, nodeId))
+            .toList());
+  }
+
   public Membership getMembership(int partition) {
     return partitions.get(partition);
   }

@@ -145,6 +145,9 @@ class MembershipTest {
                 .entries())
         .hasSize(3)
         .noneMatch(CommitSet.Entry::isLost);
+    assertThat(joined.requireAnswer(0, "a1").commitSet().entries())
+        .noneMatch(CommitSet.Entry::isLost);
+    assertThat(joined.requireAnswer(0, "a1").generation()).isGreaterThan(joined.generation());
     assertThat(joined.completeJoin(2).commitSet().entries())
         .hasSize(4)
         .noneMatch(CommitSet.Entry::isLost);

@@ -55,6 +55,11 @@ final class FeatureLevelChange {
                   level,
                   String.join("; ", causes.stream().limit(MAX_LISTED_CAUSE_COUNT).toList())));
     }
-    return state.withFeatureLevel(level).withFormerAddresses(List.of());
+    ClusterState raised = state.withFeatureLevel(level).withFormerAddresses(List.of());
+    // R21: every node has just answered, and a start at the lower level has left it given up.
+    for (String nodeId : state.nodes().keySet()) {
+      raised = raised.requireAnswers(nodeId);
+    }
+    return raised;
   }
 }

@@ -14,23 +14,13 @@ public final class NodeTransitions {
 
   /** R21: raises the node's incarnation to the next version, and vacates its voters. */
   static ClusterState applyStart(ClusterState state, RecordStart start) {
-    return requireAnswers(vacateVoters(state, start.nodeId(), isLost(state, start)), start.nodeId())
+    return vacateVoters(state, start.nodeId(), isLost(state, start))
+        .requireAnswers(start.nodeId())
         .withNode(
             state
                 .getNode(start.nodeId())
                 .withIncarnation(state.version() + 1, start.address())
                 .withRelease(start.release()));
-  }
-
-  private static ClusterState requireAnswers(ClusterState state, String nodeId) {
-    if (state.featureLevel() < Release.RELEASE_040_FEATURE_LEVEL) {
-      return state;
-    }
-    int zoneIndex = state.getZoneIndex(nodeId);
-    return state.withPartitions(
-        state.partitions().stream()
-            .map(membership -> membership.requireAnswer(zoneIndex, nodeId))
-            .toList());
   }
 
   static ClusterState vacateVoters(ClusterState state, String nodeId, boolean isLost) {

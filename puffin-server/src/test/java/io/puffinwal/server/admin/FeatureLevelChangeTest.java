@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ClientGroup;
 import io.puffinwal.protocol.message.NodeCheck;
@@ -44,6 +45,20 @@ final class FeatureLevelChangeTest {
     assertThat(FeatureLevelChange.raiseLevel(raised, 8, Map.of())).isSameAs(raised);
     assertThatThrownBy(() -> FeatureLevelChange.raiseLevel(raised, 7, checks))
         .hasMessageContaining("cannot be lowered");
+  }
+
+  @Test
+  void makesJoinsWaitForALostMemberFromTheRaiseOn() {
+    ClusterState previous =
+        state
+            .withFeatureLevel(Release.MIN_FEATURE_LEVEL)
+            .withPartitions(List.of(state.getMembership(0).markLost(0)));
+
+    ClusterState raised =
+        FeatureLevelChange.raiseLevel(previous, Release.RELEASE_040_FEATURE_LEVEL, checks);
+
+    assertThat(raised.getMembership(0).members().getFirst().state())
+        .isEqualTo(Member.State.LOST_AND_RESTARTED);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.Violation;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
@@ -174,7 +175,22 @@ class LostMemberScenarioTest extends Scenario {
    */
   @RepeatedTest(SEED_COUNT)
   void joinWaitsForALostMemberThatHasRejoinedSinceTheBackup() {
+    assertRestoreHidesNoRecord(Release.RELEASE_040_FEATURE_LEVEL);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R21: a state of feature level 5 cannot record that a lost member has started",
+      withExceptions = Violation.class)
+  void joinWaitsForALostMemberThatHasRejoinedSinceABackupOfLevel5() {
+    expectsProgress = false;
+    assertRestoreHidesNoRecord(Release.MIN_FEATURE_LEVEL);
+  }
+
+  private void assertRestoreHidesNoRecord(int featureLevel) {
     startCluster(2);
+    cluster.changeState(state -> state.withFeatureLevel(featureLevel));
     writer = openWriter();
     commitRecords(writer, RECORD_COUNT);
     SimulatedNode lost = getVoter(ZONE_A);
@@ -230,6 +246,49 @@ class LostMemberScenarioTest extends Scenario {
 
     commitRecords(writer, RECORD_COUNT);
     assertThat(replayLog()).isEqualTo(2 * RECORD_COUNT);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R21: the given-up node restarts by itself, and joins then wait for it again",
+      withExceptions = AssertionError.class)
+  void trustDisksEndsTheWaitForAnIsolatedNodeThatStillRuns() {
+    assertTrustDisksEndsTheWaitForAnIsolatedNode(/* isStoppedFirst= */ false);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void trustDisksEndsTheWaitForAnIsolatedNodeThatIsStoppedFirst() {
+    assertTrustDisksEndsTheWaitForAnIsolatedNode(/* isStoppedFirst= */ true);
+  }
+
+  /** The node reaches the metadata store, but no peer. The joins take longer than its restart. */
+  private void assertTrustDisksEndsTheWaitForAnIsolatedNode(boolean isStoppedFirst) {
+    startCluster(1);
+    commitRecords(openWriter(), RECORD_COUNT);
+    SimulatedNode isolated = getVoter(ZONE_A);
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+    Runnable reconnect =
+        dropMessages(
+            delivery ->
+                delivery.sender().getHost().equals(isolated.getHost())
+                    || delivery.receiver().getHost().equals(isolated.getHost()));
+    cluster.listNodes().forEach(SimulatedNode::start);
+    runMillis(15_000);
+    if (isStoppedFirst) {
+      isolated.crash();
+    }
+    Runnable resumeJoins = suspendJoins(ZONE_B, ZONE_C);
+
+    trustRunningNodes(isolated);
+    waitUntil(() -> getMember(ZONE_A).isGivenUp());
+    runMillis(5000);
+    resumeJoins.run();
+    runMillis(20_000);
+
+    int voterCount = cluster.getState().getMembership(0).countVoters();
+    reconnect.run();
+    assertThat(voterCount).isEqualTo(2);
   }
 
   @RepeatedTest(1)
@@ -320,7 +379,10 @@ class LostMemberScenarioTest extends Scenario {
 
   private void trustRunningNodes(SimulatedNode missing) {
     List<String> trustedIds =
-        cluster.listNodes().stream().filter(SimulatedNode::isUp).map(SimulatedNode::getId).toList();
+        cluster.listNodes().stream()
+            .filter(node -> node.isUp() && node != missing)
+            .map(SimulatedNode::getId)
+            .toList();
     var request = new TrustDisks(trustedIds, List.of(missing.getId()), List.of(), false);
     cluster.getOperator().createAdminClient().trustDisks(request, _ -> {}, _ -> {});
   }

@@ -54,6 +54,6 @@ final class GivenUpDisks {
   }
 
   private static boolean isSource(Membership membership, String nodeId) {
-    return membership.commitSet().containsNode(nodeId) && !membership.isLostMember(nodeId);
+    return membership.commitSet().containsNode(nodeId) && !membership.isGivenUpMember(nodeId);
   }
 }
