@@ -97,8 +97,11 @@ final class BlockedJoins {
       return description;
     }
     return description
-        + " If that is impossible, and the disks of %s were not restored, replaced or damaged, run '%s', which declares the awaited state gone. Stop an awaited node first if it still runs, because its next start renews the wait."
-            .formatted(String.join(", ", survivorIds), formatCommand(survivorIds));
+        + " If that is impossible, and the disks of %s were not restored, replaced or damaged, run '%s', which declares the awaited state gone."
+            .formatted(String.join(", ", survivorIds), formatCommand(survivorIds))
+        + (missingIds.isEmpty()
+            ? ""
+            : " Stop an unreachable node first if it still runs, because its next start renews the wait.");
   }
 
   private List<Integer> selectPartitions(Predicate<Membership> filter) {
