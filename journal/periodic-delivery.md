@@ -109,3 +109,7 @@ The consumer's cold JVM used five cores, and the nodes were probably compiling t
 1. Measure a catch-up of a minute, with a disk per node and the consumer on another machine. If the p99 still rises, let a node slow its replay reads while its journal writes take long, as repair does. That was not built.
 2. Compare the batched reads from memory again, with replays. They address the largest item on the first loop.
 3. Repeat the final version with the idle consumer, and for a third quiet run.
+
+## The catch-up on separate machines
+
+One machine cannot say whether the p99 rises because of the product or because the writer, the consumer and the nodes share its cores and its disk. Three nodes, one writer and one consumer, each on its own machine, are the smallest cluster that can.
