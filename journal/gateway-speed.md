@@ -1,6 +1,6 @@
 # The speed of the gateway and the Python client
 
-Topic: client. Date: 2027-01-10. Result: Three targets are met. Python's appends missed theirs, and are now twice as fast, but not measured again on an idle machine.
+Topic: client. Date: 2027-01-10. Result: All four targets are met. Python's appends first missed theirs, and now sustain 12,000/s with nearly a whole core.
 
 ## Targets and method
 
@@ -63,8 +63,19 @@ At 25,000/s, the limit on responses halved the p99, from 26 to 12 ms. HTTP/2's o
 
 The smaller future sets the six private fields of the standard class, so that `wait` and `as_completed` still work. A test compares the fields, and passes on Python 3.11, 3.12 and 3.14.
 
-**The final client has not run on the idle machine.** On the busy one, single runs sustained 12,000/s with a p99 of 8 ms (asyncio: 12 ms), and 25,000/s with 12 ms. Overloaded, it reached 35,167/s (asyncio: 19,235/s),
-where the version that missed had reached 18,796/s. That machine has misled me once, so the target of 12,000/s is likely, but not shown. The floor of 12 µs per record is a fifth of the 65 µs used at that rate.
+On the busy machine, single runs of the final client sustained 12,000/s with a p99 of 8 ms (asyncio: 12 ms), and 25,000/s with 12 ms. Overloaded, it reached 35,167/s (asyncio: 19,235/s),
+where the version that missed had reached 18,796/s. That machine had misled me once, so the next section repeats the target's rate on an idle one. The floor of 12 µs per record is a fifth of the 65 µs used at that rate.
 The version that missed also appended 1,000/s of 64 KiB on the idle machine, with a p99 of about 4 ms, and only about 11,300/s of 100 bytes.
 
 Not built: a transport on `grpc.aio`, which would save the asyncio form its threads, but repeat the outcome logic. The remaining profile at 12,000/s is flat: a sixth is the generator's own sleeps, and a fifth is grpcio.
+
+## The final client on an idle machine
+
+Commit eb854086 ran `TMPDIR=/dev/shm bin/test-gateway --benchmark python:12000:1000 asyncio:12000:1000` three times, alone on the 32-core VM. Its vCPUs waited less than 1 s for the host in all. Each phase measures 10 s after 10 s of warm-up.
+
+| Form | Records/s | p50, ms | p99, ms | Python's CPU time, µs | The gateway's, µs |
+|---|---|---|---|---|---|
+| Blocking | 11,995 in each | 2.44, 1.99, 2.23 | 8.38, 6.58, 7.40 | 81, 74, 78 | 41, 38, 36 |
+| asyncio | 11,986; 11,984; 11,986 | 3.27, 3.25, 2.85 | 8.05, 9.07, 7.80 | 82, 81, 76 | 30, 30, 28 |
+
+**The target is met:** both forms keep up with the offered rate, without a backlog. They use 0.89 to 0.98 of a core, against 0.78 on the busy machine, which again batched more.

@@ -49,4 +49,4 @@
 | [deletion-with-refused-appends](../deletion-with-refused-appends.md) | 2027-01-10 | After half of the operation timeout, `deleteLog` settles the refused appends by a recovery, and deletes the log without them | Holds |
 | [gateway-full-window](../gateway-full-window.md) | 2027-01-10 | The gateway checks a writer's storage every 200 ms while over a quarter of its window is pending | Holds |
 | [gateway-memory](../gateway-memory.md) | 2027-01-10 | One budget covers all callers, and the connection that holds the most pays when it is exceeded | Holds |
-| [gateway-speed](../gateway-speed.md) | 2027-01-10 | Three targets are met. Python's appends missed theirs, and are now twice as fast, but not measured again on an idle machine | Holds |
+| [gateway-speed](../gateway-speed.md) | 2027-01-10 | All four targets are met. Python's appends first missed theirs, and now sustain 12,000/s with nearly a whole core | Holds |
