@@ -80,7 +80,7 @@ final class PeerSynchronizer {
         onProgress.accept(comparison.getPartition());
       }
       if (!voterRequests.isForwarded(nodeId)) {
-        voterRequests.getFailures().recordFailure(nodeId, MessageType.COMPARE_DIGESTS);
+        voterRequests.recordUnsentRequest(nodeId, MessageType.COMPARE_DIGESTS);
         return;
       }
     }

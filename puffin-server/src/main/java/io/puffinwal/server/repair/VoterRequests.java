@@ -2,9 +2,11 @@ package io.puffinwal.server.repair;
 
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.join.SourceRouter;
 import io.puffinwal.server.join.StallHistory;
 import io.puffinwal.server.replica.NodeContext;
@@ -50,13 +52,23 @@ final class VoterRequests {
   }
 
   boolean isDirectlyReachable(String nodeId) {
-    return (isBulkChannelResponsive(nodeId) || isBrieflySilent(nodeId))
+    return (isBulkChannelResponsive(nodeId) || isBrieflySilent(nodeId, MAX_TOLERATED_SILENCE))
         && findForwarderAfterStalls(nodeId) == null;
   }
 
-  private boolean isBrieflySilent(String nodeId) {
+  /**
+   * Counts a request to an unresponsive node as failed, unless the silence is shorter than that
+   * request's timeout. An idle node sends no later request whose success would clear the failure.
+   */
+  void recordUnsentRequest(String nodeId, MessageType type) {
+    if (!isBrieflySilent(nodeId, NodePool.PEER_REQUEST_TIMEOUT)) {
+      failures.recordFailure(nodeId, type);
+    }
+  }
+
+  private boolean isBrieflySilent(String nodeId, Duration maxSilence) {
     return context.peers().getChannel(nodeId, TrafficClass.BULK).isConnected()
-        && measureSilenceNanos(nodeId) < MAX_TOLERATED_SILENCE.toNanos();
+        && measureSilenceNanos(nodeId) < maxSilence.toNanos();
   }
 
   /** Returns the time since the channel was first found unresponsive after its last response. */

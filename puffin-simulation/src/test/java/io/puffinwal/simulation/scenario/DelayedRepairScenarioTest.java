@@ -18,11 +18,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 @Tag("slow")
 class DelayedRepairScenarioTest extends AffinityScenario {
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "KI-370: a late ping counts as a failed comparison",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(SEED_COUNT)
   void idleZoneKeepsItsVotersDuringADelayBelowTheRequestTimeout() {
     assertVotersStay(/* clientCount= */ 0, Duration.ofMillis(1500));
   }
