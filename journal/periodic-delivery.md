@@ -113,3 +113,16 @@ The consumer's cold JVM used five cores, and the nodes were probably compiling t
 ## The catch-up on separate machines
 
 One machine cannot say whether the p99 rises because of the product or because the writer, the consumer and the nodes share its cores and its disk. Three nodes, one writer and one consumer, each on its own machine, are the smallest cluster that can.
+
+Commit 5aa33db1 ran without TLS on nodes of 4 vCPUs with a memory tier of 256 MiB. The writer appended 30,000 records/s to 3,000 logs for three minutes before one consumer started.
+Both were `bench/CatchUpConsumer.java` with the wall clock instead of `System.nanoTime()`, and the consumer did not commit. One node was replaced after the trial, and the nodes then lost 0.09, 0.19 and 0.47 cores to their hosts.
+
+| p99 of each 5 s, ms; the TCP probe's | Median | Worst |
+|---|---|---|
+| The 55 s before | 6.2; 4.1 | 9.5; 5.2 |
+| The catch-up's 100 s | 6.7; 4.4 | 29.7; 8.2 |
+
+The consumer verified 8.3 GB in 98 s, which is **85 MB/s**. The network was the limit: both of the node's bulk sockets had over 2 MB unsent, no thread used more than 40% of a core, and a bare TCP stream between two other machines reached 77 MB/s.
+
+The typical p99 rose by 8%, and the probe's by 7%, so a catch-up that saturates one zone's link costs the appends little. Two of its 20 intervals had 24 and 30 ms. A second read followed at once, and had two more such intervals. The probe doubled in each of them,
+but without a control period after the reads I cannot attribute them to the hosts. This is one run at a quarter of the target's rate, so **the p99 at 300 MB/s remains missed**, as measured on one machine.
