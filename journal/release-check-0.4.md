@@ -43,6 +43,8 @@ From the second run on, it also restored a copy of the store that was taken unde
 | a5e2c365 | 1299403729 | Extended | 474 s | 222,883 | 4 | Passed |
 | 5aa33db1 | 1769943536 | Standard | 178 s | 74,048 | 3 | Passed |
 
+A later standard run on 8cdd9379, with the seed 1119135504, passed with 66,291 acknowledged appends and 3 restores. The sums do not include it.
+
 ## Promises
 
 The counts are the sums of the six checked runs. **Neither checker found a violation of these promises.**
