@@ -35,16 +35,17 @@ After a restore to the exempting state, one of those that is not faulty refuses 
 - **KI-342.** A given-up node that still reaches ZooKeeper restarts by itself, which renews the wait. A reviewer (a model) found that. Health now says to stop it first.
   Ending the exemption only when the controller reaches the node would avoid this, and was not built.
 - **KI-341** remains for a state of level 5, because 0.3.1 cannot decode the new member state.
-- A replaced node whose disk was rolled back or emptied, and which starts only after health has succeeded, is a faulty zone again. With a second such zone and a restored ZooKeeper, an earlier form of the model forked (seed 4100054109, one of 60,000). A reviewer did not reproduce that in 185,000 runs of the final form, and no scenario scripts it.
-  No rule on states can exclude that, because those disks look like a cluster of that time. The guarantees now say so, which narrows their earlier wording, and the model excludes the case.
+- **KI-343** predates this change. A replaced node whose disk was emptied or rolled back, and which starts only after health has succeeded, is a faulty zone again. With a rollback in a second zone and a restored ZooKeeper, the partition forks.
+  An earlier form of the model found it in 1 of 60,000 seeds, and the model now excludes it. Its scenario fails in five of five seeds, here and with the code of 0.3.1. I see no rule on states that excludes it, because those disks look like a cluster of that time with one lost disk.
 
 ## Evidence
 
 | Check | Result |
 |---|---|
 | The model with moving faults, 3 x 2 nodes, 40,000 seeds that start with such a rejoin | 67 violations without the rule, and none with it |
+| Both setups of that model with the rule: 300,000 seeds each of 3 x 2 nodes, and 150,000 each of 3 x 3 | No violation |
 | The scenario above, five seeds | The open waits, health names a1, and all six records survive |
-| 3,000 random simulator seeds | No failure |
+| 3,000 random simulator seeds, and 1,500 with frequent disk faults, restores and outages, before the review's changes | No failure |
 
 `SourceRule`, which excuses waits in the simulator, now excuses this one. The safety oracles treat both lost states alike, and still forbid that a lost member becomes a source.
 The model's setup for flags now gives its node up while it is down, because a started node no longer gets a flag.

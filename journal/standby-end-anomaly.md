@@ -26,6 +26,7 @@ The recorders had the old comparison, 8 or 16 writers, short ownerships and most
 | Current, paused every 4 s and then killed | 7 | 2,404 | 0 | 0 | 0 |
 
 The alarms were 21, 39, 66, 86 and 153 records short, and the history had no other violation.
+A second run of 7 minutes on three cores used a current cluster and the fixed recorder. It had no violation in 4,904 takeovers, 2,536 of them with a callback executor.
 
 ## What is not proven
 

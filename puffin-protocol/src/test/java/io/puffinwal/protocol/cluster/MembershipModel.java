@@ -212,7 +212,7 @@ final class MembershipModel {
 
   /**
    * Health requires a voter in every zone, each at the latest state. A disk stays faulty until its
-   * node has started on it.
+   * node has started on it, which excludes KI-343.
    */
   private void moveFaultsIfHealthy() {
     if (movesFaults

@@ -291,6 +291,40 @@ class LostMemberScenarioTest extends Scenario {
     assertThat(voterCount).isEqualTo(2);
   }
 
+  /** Health has succeeded since the loss in zone A, but that node has not started since. */
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "R21: the three disks and the restored state look like a cluster with one lost disk",
+      withExceptions = Violation.class)
+  void joinWaitsIfAReplacedNodeStartsOnAnEmptyDiskAfterARestore() {
+    startCluster(2);
+    expectsProgress = false;
+    writer = openWriter();
+    commitRecords(writer, RECORD_COUNT);
+    SimulatedNode emptied = getVoter(ZONE_A);
+    SimulatedNode rolledBack = getVoter(ZONE_B);
+    SimulatedNode outdated = getVoter(ZONE_C);
+    var backup = cluster.getMetadata().copyValues();
+    var snapshot = rolledBack.getDisk().createSnapshot();
+    outdated.losePower();
+    waitUntil(() -> cluster.getOperator().findHealthProblem() == null);
+    emptied.wipeDisk();
+    waitUntil(() -> cluster.getOperator().findHealthProblem() == null);
+    commitRecords(writer, RECORD_COUNT);
+    killClient(writer.getClient());
+
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+    rolledBack.rollBackDisk(snapshot);
+    cluster.restoreMetadata(backup);
+    List.of(emptied, rolledBack, outdated).forEach(SimulatedNode::start);
+    runMillis(15_000);
+    Operation<SimulatedWriter> open = startClient().openWriter(log, 0);
+    runMillis(5000);
+
+    assertThat(open.isSuccessful()).isFalse();
+  }
+
   @RepeatedTest(1)
   void stateOfFeatureLevel5HasNoRestartedLostMember() {
     restartClusterWithoutLostMemberOfZoneA(Release.MIN_FEATURE_LEVEL);
