@@ -30,3 +30,4 @@
 | [gateway-independent-test](../gateway-independent-test.md) | 2027-01-10 | Four histories with 329,878 appends had no violation, but the Python client reordered appends that waited for capacity | Holds |
 | [hour-of-stress](../hour-of-stress.md) | 2027-01-10 | No wrong answer, and at the documented sizing every stall of the clients ended with its cause. A ZooKeeper election and the placement at 76% did not | Holds |
 | [second-reading-0.4](../second-reading-0.4.md) | 2027-01-10 | The loss flag of R21 could lose acknowledged records and now ends with the last vacancy; three known issues return in a smaller form | Holds |
+| [second-hour-of-stress](../second-hour-of-stress.md) | 2027-01-10 | No wrong answer in 67 minutes, and the clients' stalls ended with their causes or backlogs. A disk overload can still replace a healthy node, and can halve the goodput | Holds |
