@@ -1,0 +1,149 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.PlacementPolicy;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Six writer threads offer three times the disk bandwidth of two nodes per zone. All disks have the
+ * same bandwidth, and no fault is active during the overload.
+ */
+@Tag("slow")
+class CrowdedWritersScenarioTest extends AffinityScenario {
+  private static final int NODES_PER_ZONE = 2;
+  private static final int CLIENT_COUNT = 6;
+  private static final int OVERLOAD_FACTOR = 3;
+  private static final int OVERLOAD_SECONDS = 8;
+  private static final int PAYLOAD_BYTES = 16 << 10;
+  private static final int MAX_PENDING_APPENDS_PER_LOG = 32;
+  private static final int DISK_BYTES_PER_SECOND = 15_000_000;
+  private static final int LOW_DISK_BYTES_PER_SECOND = 4_000_000;
+  private static final int RESPONSE_DELAY_MILLIS = 600;
+  private static final int MOVE_TIMEOUT_SECONDS = 20;
+
+  /** Evenly placed writers commit payloads at about 94% of the disks' bandwidth. */
+  private static final double MIN_GOODPUT_RATIO = 0.9 * 0.94;
+
+  @RepeatedTest(1)
+  void evenlyPlacedWritersKeepTheirGoodput() {
+    startLightLoad();
+
+    assertThat(measureGoodputRatio(DISK_BYTES_PER_SECOND)).isGreaterThan(MIN_GOODPUT_RATIO);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "KI-380: a writer excludes a node for up to 60 s after leaving it for a delay",
+      withExceptions = AssertionError.class)
+  void writersReturnToIdleNodesWhoseDelayHasEnded() {
+    startLightLoad();
+    delayEachNodeUntilUnused();
+
+    assertThat(measureGoodputRatio(DISK_BYTES_PER_SECOND)).isGreaterThan(MIN_GOODPUT_RATIO);
+  }
+
+  @RepeatedTest(1)
+  void overloadOfAllNodesMarksNoNodeAsSlow() {
+    startLightLoad();
+
+    runOverload(LOW_DISK_BYTES_PER_SECOND);
+
+    assertThat(countPath(RarePath.NODE_MARKED_SLOW)).isZero();
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "KI-381: idle nodes set the median, and the saturation probe finishes too late",
+      withExceptions = AssertionError.class)
+  void overloadOfOneNodePerZoneMarksNoNodeAsSlow() {
+    startLightLoad();
+    delayEachNodeUntilUnused();
+    long previousMarkCount = countPath(RarePath.NODE_MARKED_SLOW);
+
+    runOverload(LOW_DISK_BYTES_PER_SECOND);
+
+    assertThat(countPath(RarePath.NODE_MARKED_SLOW)).isEqualTo(previousMarkCount);
+  }
+
+  private void startLightLoad() {
+    expectsProgress = false;
+    startCluster(createLargeSettings(NODES_PER_ZONE).withPartitionCount(64));
+    addWriters(CLIENT_COUNT, PlacementPolicy.AFFINITY);
+    runMillis(10_000);
+  }
+
+  /** Leaves all writers on the first node of each zone, with a recorded delay of the second. */
+  private void delayEachNodeUntilUnused() {
+    cluster.listNodes().forEach(this::delayNodeUntilUnused);
+  }
+
+  private void delayNodeUntilUnused(SimulatedNode node) {
+    AtomicLong delayMillis = new AtomicLong(RESPONSE_DELAY_MILLIS);
+    delayAppendResponses(node, delayMillis::get);
+    for (int second = 0; countClientsByNode().containsKey(node.getId()); second++) {
+      if (second == MOVE_TIMEOUT_SECONDS) {
+        // An AssertionError would count as the expected failure.
+        throw new IllegalStateException(
+            "A delayed node still has writers: nodeId=%s timeoutSeconds=%d"
+                .formatted(node.getId(), MOVE_TIMEOUT_SECONDS));
+      }
+    }
+    delayMillis.set(0);
+  }
+
+  /** Returns the committed payload rate under overload, divided by one zone's disk bandwidth. */
+  private double measureGoodputRatio(int diskBytesPerSecond) {
+    long startBytes = sumCommittedBytes();
+    runOverload(diskBytesPerSecond);
+    return (double) (sumCommittedBytes() - startBytes)
+        / OVERLOAD_SECONDS
+        / (NODES_PER_ZONE * diskBytesPerSecond);
+  }
+
+  private void runOverload(int diskBytesPerSecond) {
+    cluster.listNodes().forEach(node -> node.getDisk().setBytesPerSecond(diskBytesPerSecond));
+    long clientBytesPerSecond =
+        (long) OVERLOAD_FACTOR * NODES_PER_ZONE * diskBytesPerSecond / CLIENT_COUNT;
+    Duration appendInterval = Duration.ofSeconds(PAYLOAD_BYTES).dividedBy(clientBytesPerSecond);
+    clients.forEach(client -> startHeavyLoad(client, appendInterval));
+    runMillis(OVERLOAD_SECONDS * 1000);
+  }
+
+  /** The truncations keep the nodes from rewriting records, which would halve the goodput. */
+  private void startHeavyLoad(SimulatedClient client, Duration appendInterval) {
+    List<SimulatedWriter> writers = List.copyOf(client.listWriters());
+    client
+        .getProcess()
+        .schedulePeriodically(
+            appendInterval,
+            () -> {
+              SimulatedWriter writer = scheduler.getRandom().pickElement(writers);
+              if (writer.getPendingCount() < MAX_PENDING_APPENDS_PER_LOG) {
+                writer.appendRecord(PAYLOAD_BYTES);
+              }
+            });
+    client
+        .getProcess()
+        .schedulePeriodically(
+            Duration.ofSeconds(2),
+            () -> writers.forEach(writer -> writer.truncateLog(writer.getCommittedEndSequence())));
+  }
+
+  private long sumCommittedBytes() {
+    return clients.stream().mapToLong(client -> client.getMetrics().committedPayloadBytes()).sum();
+  }
+}
