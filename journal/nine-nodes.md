@@ -1,6 +1,6 @@
 # A zone loss on nine nodes, with and without the replay
 
-Topic: measurements. Date: 2027-01-10. Result: Missed in all nine runs, on hosts whose probe misses 15 ms too. Standbys remove the replay's spike on the quieter hosts, and make all logs ready in 1.5 to 1.7 s on all.
+Topic: measurements. Date: 2027-01-10. Result: Missed in all eleven runs, on hosts whose probe misses 15 ms too. Standbys remove the replay's spike on the quieter hosts, and make all logs ready in 1.5 to 2.6 s on all.
 
 ## Question
 
@@ -101,3 +101,12 @@ The question is unchanged, and no attempt so far had quiet hosts. Machines of 4 
 That guess was wrong. On commit 046d6584, with standbys, the nodes lost a mean of 0.71 of their 4 cores and the writers 0.82, so the machines were given back after the trial.
 The probe's worst 10 s p99 was 77 ms before the loss and 114 ms during it. The product's was 5,341 and 34,079 ms, the median writer's 70 and 1,650 ms, and 32,056 appends failed. There was no violation, and one log stayed unverified.
 The worst writer lost 1.5 to 2.5 of its 4 cores, and had a backlog before the fault.
+
+A fifth attempt, 85 minutes later on commit 685ff919, had nodes of 8 vCPUs and standbys again. The nodes lost 1.81 cores, so those machines were given back after the trial too.
+The worst 10 s p99 was 449 ms before the loss (probe 37), 4,719 ms during it (82) and 4,014 ms after it (76). No append failed, and there was no violation.
+The steal and the middle figure equal those of attempt 2 by chance; latencies are histogram buckets. All logs were ready after 1.9 s, and after 2.6 s in the fourth attempt.
+
+## The full load was not run
+
+The plan was to run 1.2 million records/s with owner groups once nine nodes had met their target, or had shown that only the full size can decide it. Neither happened: the hosts decide the result, and 138 machines would meet more overloaded ones than 33.
+The [power losses](power-loss-on-machines.md) that belonged to that run had a small cluster of their own.

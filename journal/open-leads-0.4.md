@@ -9,6 +9,9 @@ Topic: verification. Date: 2027-01-10. Result: What models' reviews and tests su
 - In `OverloadedClusterScenarioTest`, a restarted node stays `DOWN` for up to 8 s in about a third of the seeds, although it is ready. The cause was not traced.
 - While a zone is down, a node with a slow disk keeps its partitions, as the membership rules demand. Takeovers then took 2 to 4 s for as long as the disk was slow.
 - The owner group's check in `bin/test-bench` needs an eviction within a pause of 4 s, and a starved coordinator delays evictions on purpose. One failover on starved cores took 4.3 s, but the check has not failed since it waits for a balanced group.
+- In the simulator, the goodput of saturated disks without truncation [fell to 10-40%](crowded-writers.md) for about 6 s at a time. The rewrite into sorted runs is the suspect.
+- In the [second hour of stress](second-hour-of-stress.md), a bulk neighbor that saturated the disks stalled the ledger four times for up to 3.5 s.
+- In the [release's check](release-check-0.4.md), a backup instance twice still ran 15 s after SIGTERM: once without a majority, and once on starved cores.
 - CI no longer runs the fixed schedule that `bench/scale` uses on separate machines.
 
 ## Traced
