@@ -4,7 +4,8 @@ Topic: measurements. Date: 2027-01-10. Result: Against 0.3.1, the p99 is a quart
 
 ## Problem and method
 
-The manual's figures came from several commits and from busy machines, and some were those of 0.3. This entry measures the finished code, eb854086, which is called 0.4 below.
+The manual's figures came from several commits and from busy machines, and some were those of 0.3. This entry measures the code of the release, which is called 0.4 below.
+Fixes continued meanwhile, so series 1 and 2 ran eb854086, series 3 ran 7be95d4b, and series 4 ran 3010feb0. The next two sections are series 1.
 
 Each series had a fresh, otherwise idle VM with 32 AMD EPYC vCPUs and 128 GiB, on a shared host. The data was on tmpfs (`TMPDIR=/dev/shm`) unless a section says otherwise.
 The versions or scenarios of a series alternated, and every run is listed, in order. Latencies are in ms, and CPU time is in us per record.
@@ -65,3 +66,58 @@ bench/run-scenario custom --nodes-per-zone 2 --logs 3600 --rate 108000 --process
 | p99.9 of all appends, with the moved logs | **102, 85.0, 82.4** | 66.0, 61.7, 49.4 |
 
 **The lost zone's logs become writable about 0.12 s later than with 0.3.1.** That matches the known price of the [sliced responses](zone-loss-remainder.md) and of [the later changes](zone-loss-first-second.md) that protect the other logs.
+
+## Through faults
+
+These are `bench/run-scenario customer-zone-loss`, `customer-slow-disk` and `customer-restart`, without further flags. After three runs of each had given a mixed result, I scheduled three more of the first two.
+In series 2, a zone loss and a slow disk ran in one job, so the wait is their sum. No run had a violation, an unverified log or a failed operation.
+
+| Scenario | Series | Wait | p99 before | Worst 10 s p99 | Worst second | All logs writable |
+|---|---|---|---|---|---|---|
+| Zone loss | 2 | 53, 61, 7.6 | 11.5, 9.73, 4.86 | **30.3, 22.7**, 12.0 | 61.4, 70.7, 19.3 | 408, 369, 332 |
+| | 3 | 497, 56, 9.7 | 66.6, 5.92, 5.05 | **479**, 14.3, 11.7 | 651, 23.2, 18.9 | 745, 283, 247 |
+| Slow disk | 2 | 53, 61, 7.6 | 7.04, 8.64, 5.63 | 11.3, **28.3**, 10.1 | 36.1, 112, 37.6 | |
+| | 3 | 925, 31, 3.8 | 7,078; 6.82; 5.50 | **Infinite**, 10.2, 8.64 | Infinite, 50.7, 52.5 | |
+| Restart | 2 | 3.2, 20, 4.0 | | 10.2, **17.9**, 9.92 | 17.2, 31.4, 16.4 | |
+
+The run with a wait of 925 s had a backlog before its fault, and 53,136 of its appends failed. No other run had a failed append.
+
+Every run with a wait below 10 s met 15 ms. **The target is the median of the runs, and by that rule the zone loss misses it:** 18.5 over all six, and 14.3 without the run in which the host withheld a quarter of the CPU time.
+The slow disk has 10.8, and the restart 10.2. The zone loss multiplies the p99 by 2.3 to 2.6 in those five runs, against a target of 1.5.
+
+## The saturation probe during compaction
+
+Commit 43443240 lets the probe run during compaction too. Series 3 alternated 7be95d4b with that commit's parent, 3e7ce3f7, so the two also differ in a few other fixes.
+The first scenario is `customer-steady --node-capacity 2GiB --duration 20s` on the VM's disk.
+
+| Measure | 3e7ce3f7 | 7be95d4b |
+|---|---|---|
+| On the disk: wait | 1,236; 138; 5.0 | 720, 0.6, 47 |
+| p99 | Infinite, 8.06, 7.01 | 9,896; 7.07; 10.5 |
+| Worst second | Infinite, 25.6, 10.3 | Infinite, 25.7, 37.4 |
+| Failed appends | 175,136; 0; 0 | 5,677; 0; 0 |
+| `customer-slow-disk`: wait | 598, 23, 78 | See above |
+| Worst 10 s p99 | 758, 9.86, 10.7 | |
+| Worst second | 1,835; 25.2; 37.6 | |
+
+The first pairs measure only the host. The parent's first run on the disk exited with 1, because 24 logs stayed unverified; the tails that it reported had been overtaken by truncation.
+The other pairs show no change of the p99 beyond the host's noise. The slow disk's worst second is higher in both of them, but eb854086 also ranged from 36 to 112.
+
+## The sizing rule
+
+Series 2 ran `customer-steady --warm-up 30s --node-capacity 2GiB` and `noisy-neighbor` in one job, with waits of 3.7, 18 and 1.2 s.
+
+The three nodes used 32.1, 33.8 and 32.3 us per record, and the library 30.9, 33.1 and 31.2. The p99 was 5.09, 6.11 and 5.41.
+That is about a sixth more CPU time than [on a busy machine](steady-tail-beside-bookkeeper.md#the-sizing-rule). A node's core thus carries about 90,000 records/s, not 100,000, and the rule now says so. A writer's core still carries 30,000.
+
+## A noisy neighbor
+
+| `bench/run-scenario noisy-neighbor` | Three runs |
+|---|---|
+| p99 of the small appends before the bulk writer | 5.82, 5.79, 6.05 |
+| In the 8 s in which it starts | **13.6**, 8.16, 8.00 |
+| Beside it, afterwards | 7.71, 7.42, 7.23 |
+| The last row divided by the first | 1.32, 1.28, 1.20 |
+| The bulk writer's MB/s, on disks of 125 MB/s | **45, 47, 48** |
+
+The target of 1.5 is met. The price is that the bulk writer gets less than two fifths of the disks' rate.
