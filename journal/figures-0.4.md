@@ -121,3 +121,76 @@ That is about a sixth more CPU time than [on a busy machine](steady-tail-beside-
 | The bulk writer's MB/s, on disks of 125 MB/s | **45, 47, 48** |
 
 The target of 1.5 is met. The price is that the bulk writer gets less than two fifths of the disks' rate.
+
+## Overload
+
+`bench/run-scenario overload --limit LIMIT` offers four times the measured capacity for 20 s. Series 2 ran it nine times with exit code 0, but I had cut the results off its output, so these are the repetitions in series 3 and 4.
+No run had a violation or an unverified log, and no node was marked as down or full. The operations that failed, up to 24 per run, were truncations by fenced writers as far as the summaries show.
+
+| Limit | Wait | Capacity, thousands/s | Goodput, % | Slowest takeover, s | Normal latency after, s | Nodes marked slow |
+|---|---|---|---|---|---|---|
+| CPU | 29, 3.7, 39 | 96, 139, 156 | 123, **81, 71** | 1.4, 1.2, 1.2 | 27, **over 30, 29 or more** | 0, 0, 0 |
+| Network | 47, 7.1, 17 | 45.6, 45.7, 46.1 | 112, 106, 109 | 0.10, 0.11, 0.11 | 20, 23, 22 | 0, 0, 0 |
+| Disk, 7be95d4b | 443, 6.3, 0.4 | 39.6, 43.5, 43.5 | 108, 99, 101 | 1.8, 1.8, 1.9 | 26, 25, 25 | **1**, 0, **1** |
+| Disk, 3e7ce3f7 | 307, 7.4, 50 | 42.8, 43.2, 43.4 | 103, 104, 97 | 1.5, 1.5, 1.8 | 23, 27, 25 | 0, 0, 0 |
+
+**With the CPU as the limit, goodput misses 90%.** It was 118,000, 113,000 and 111,000 records/s, so the percentages differ by the measured capacity. The last run already had a backlog at half of its capacity, before the overload.
+The 10 s that measure the capacity may thus overstate what the nodes sustain. That was not verified.
+
+**With the disk as the limit, a healthy node was marked slow in two of three runs** (KI-381), after which the controller moved partitions 13 and 10 times. The commit before the probe's change had no such run.
+Those two rows are from different VMs, and three runs each do not prove a regression.
+
+## Backup
+
+Series 4 ran [the manual's command](../docs/operate/backup.md#figures), after most of the VM's memory had been touched once.
+
+| Measure | Three runs |
+|---|---|
+| Wait | 28, 2.3, 3.7 |
+| The appends' p99 before the backup | 6.25, 5.21, 4.65 |
+| During its first copy | **15.3, 9.86, 8.69** |
+| With the backup | 5.57, 4.78, 4.24 |
+| After it | 5.10, 4.47, 3.78 |
+| With the backup, against the mean of before and after | -2%, -1%, +1% |
+| The same, against the later phase alone | +9%, +7%, **+12%** |
+| Age of the watermark, p99, s | 3.29, 3.30, 3.25 |
+| First copy, MB/s | 273, 298, 473 |
+| Restore: MB; seconds with the command's start | 689, 683, 816; 8.0, 7.6, 6.5 |
+| Restore, MB/s | **86, 90, 125** |
+
+## Highest rate
+
+Series 4 ran these on the VM's one disk, with three nodes, one writer and 40,000 logs. 0.3.1 preceded 0.4 in each job at 400,000 records/s, and the other two rates shared a job. There was no violation.
+
+| Measure | `peak --rate 400000`, 0.3.1 | The same, 0.4 | `peak --rate 550000`, 0.4 | 200,000/s with 3 s of retention, 0.4 |
+|---|---|---|---|---|
+| Wait of the job | 24, 0.7, 12 | The same | 3.6, 0.3, 0.8 | The same |
+| Acknowledged, thousands/s | 379, 400, 400 | **341**, 400, 400 | **355, 516**, 550 | 200 in each |
+| Failed appends | 102,529; 0; 0 | **851,154**; 0; 0 | 4,681,833; 297,697; 0 | 0, 0, 0 |
+| p50 | 25.9, 3.54, 3.77 | 84.5, 2.30, 2.59 | 492, 23.2, 2.99 | 3.42, 2.24, 2.46 |
+| p99 | Infinite, 8.45, 31.9 | Infinite, 4.16, 5.12 | Infinite, infinite, 39.4 | **37.4, 22.7, 39.2** |
+| Nodes' CPU time | 9.89, 8.11, 7.93 | 11.2, 6.36, 6.94 | 10.6, 6.79, 5.80 | 14.4, 10.2, 11.1 |
+| Library's CPU time | 6.81, 6.05, 6.04 | 7.60, 4.99, 5.39 | 7.31, 5.11, 4.88 | 7.59, 5.08, 5.85 |
+
+The first round needed more CPU time per record in both versions, so the host's cores were probably slower then.
+At 200,000 records/s, most seconds had a p99 of 3.4 to 5.7. The slow ones were mostly the last three or four, when the disk's mean write time rose to between 0.5 and 1.1 ms.
+
+The manual's figures of 0.3 for `cpu`, `many-logs` and a slow path were not measured again, and left it.
+
+## Targets
+
+| Target | Result |
+|---|---|
+| A third of BookKeeper's CPU time | Met: 0.30 |
+| Half of BookKeeper's steady p99 and p99.9 | **Missed:** 0.61 and 0.94 |
+| A p99 of 15 ms through a zone loss | **Missed** by the median of six runs, 18.5. Met in both runs on a quiet host |
+| At most 1.5 times the p99 before the loss | **Missed:** 2.3 to 2.6 |
+| 15 ms through a slow disk, and through a restart | Met by the medians, 10.8 and 10.2. Three of nine runs missed it, on a busy host |
+| One Python process appends 12,000 records/s | [Met](gateway-speed.md#the-final-client-on-an-idle-machine) |
+| A bulk writer raises the others' p99 by at most half | Met: by 20% to 32%. Its start raised it by 134% in one run |
+| Goodput above 90% at four times the capacity | Met for the disk and the network. **Missed** for the CPU: a median of 81% |
+| Takeovers succeed under overload | Met: within 2 s |
+| No healthy node is replaced under overload | Met for the CPU and the network. **Missed** for the disk |
+| A recovery point of 5 s, and an upload of 200 MB/s | Met |
+| The appends' p99 within 10% with a backup | Met once it has caught up. **Missed** during its first copy |
+| A restore of 200 MB/s | **Missed** for 0.7 GB |

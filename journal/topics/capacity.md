@@ -35,3 +35,6 @@
 | [quorum-heap](../quorum-heap.md) | 2027-01-10 | Voters announce their heap usage and refuse what no quorum has heap for, and tombstones expire six times as fast while they block a node | Holds |
 | [recovery-from-cpu-overload](../recovery-from-cpu-overload.md) | 2027-01-10 | The takeovers of 6 to 11 s return only when other processes take the nodes' cores. The backlog needs 20 to 39 s to drain, where 20 s is the floor. Nothing was changed | Holds |
 | [starved-nodes](../starved-nodes.md) | 2027-01-10 | Nodes report their queue delay to writers again. With a zone down, the simulated p99 falls from 146-256 ms to 7 ms. A writer that is starved itself no longer blames a node | Holds |
+| [busy-disks](../busy-disks.md) | 2027-01-10 | The saturation probe now counts and pauses a node's background writes. In one run on real processes, two nodes were marked as slow before, and none afterwards | Holds |
+| [crowded-writers](../crowded-writers.md) | 2027-01-10 | KI-380 and KI-381 are reproduced in the simulator and stay open. Writers avoid a node for up to 60 s after leaving it, and the controller's verdict can precede the saturation probe | Holds |
+| [uneven-writers](../uneven-writers.md) | 2027-01-10 | KI-335 stays open, and now has a test. An attempt to move logs sooner reduced the refusals, but did not remove them on real processes, and was reverted | Holds |

@@ -50,3 +50,4 @@
 | [gateway-full-window](../gateway-full-window.md) | 2027-01-10 | The gateway checks a writer's storage every 200 ms while over a quarter of its window is pending | Holds |
 | [gateway-memory](../gateway-memory.md) | 2027-01-10 | One budget covers all callers, and the connection that holds the most pays when it is exceeded | Holds |
 | [gateway-speed](../gateway-speed.md) | 2027-01-10 | All four targets are met. Python's appends first missed theirs, and now sustain 12,000/s with nearly a whole core | Holds |
+| [voter-unreachable-for-a-writer](../voter-unreachable-for-a-writer.md) | 2027-01-10 | During a zone outage, a failed link between a writer and one voter stops the logs that have records in flight. KI-371 is open | Holds |

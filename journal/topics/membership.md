@@ -50,3 +50,4 @@
 | [commits-ahead-of-the-state](../commits-ahead-of-the-state.md) | 2027-01-10 | A writer counts the acknowledgements of voters that agree with each other, even if it lacks their state. No format changed | Holds |
 | [lost-zookeeper-session](../lost-zookeeper-session.md) | 2027-01-10 | A race in Curator left its connection flag false. The connection state now belongs to each handle, and Curator is only a test dependency | Holds |
 | [second-loss](../second-loss.md) | 2027-01-10 | The target of 1.5 s is met. The longest wait is 1.11 to 1.24 s, from 1.47 to 1.94 s, and 0.7 s of it is the stall timeout | Holds |
+| [delayed-voters-are-reported](../delayed-voters-are-reported.md) | 2027-01-10 | Late pings no longer exclude a voter. Repair requests that time out can still exclude every node of a zone (KI-370) | Holds |

@@ -64,3 +64,4 @@
 | [zookeeper-environments](../zookeeper-environments.md) | 2027-01-10 | Our processes give the JDK a resolver that falls back to the last known addresses, and health asks the leader about servers that the connect string does not list | Holds |
 | [loop-stalls](../loop-stalls.md) | 2027-01-10 | One monitor gives both the production metric and the trace, for two clock reads per message and about one system call per 0.5 ms of work | Holds |
 | [repeatable-set-up](../repeatable-set-up.md) | 2027-01-10 | `--bootstrap` is safe at every start, `cluster init` is idempotent, and probes need no certificate | Holds |
+| [election-connections](../election-connections.md) | 2027-01-10 | After a firewall has dropped the election connections, a leader is elected in under 3 s, where there was none after 120 s | Holds |

@@ -36,3 +36,5 @@
 | [token-offset](../token-offset.md) | 2027-01-10 | The entry counts skipped epochs and adds them to tokens, so a restored log is safe to open without a token, and logs that a restore lacks can expire the source's epochs too | Holds |
 | [verified-exports](../verified-exports.md) | 2027-01-10 | An import refuses every cut, changed or failed export before it changes anything, and restores consumers with their held records | Holds |
 | [backup](../backup.md) | 2027-01-10 | 64 hash chains that the store alone fences, and a watermark that subtracts the clock bound, restore every log to one causally closed time | Holds |
+| [lost-member-after-restore](../lost-member-after-restore.md) | 2027-01-10 | From feature level 6 on, a restore of ZooKeeper no longer hides the records of a member that has rejoined since; the price is one more case in which joins wait | Holds |
+| [review-of-lost-member-rule](../review-of-lost-member-rule.md) | 2027-01-10 | A reviewer (a model) found no loss in a state of feature level 6 with the final rule; the loss remains at level 5, the rule adds one outage, and the fault model became narrower | Holds |

@@ -28,3 +28,4 @@
 | [large-batch-replay](../large-batch-replay.md) | 2027-01-09 | A replay checksums a batch without holding it | Holds |
 | [memory-tier-after-restart](../memory-tier-after-restart.md) | 2027-01-09 | A restart within the process frees the previous memory tier | Holds |
 | [reflink-reserve](../reflink-reserve.md) | 2027-01-09 | Shared blocks void the reserve, and no complete fix exists | Open |
+| [empty-batches](../empty-batches.md) | 2027-01-10 | A run of empty batches now starts a checkpoint, as written bytes do | Holds |

@@ -31,3 +31,8 @@
 | [hour-of-stress](../hour-of-stress.md) | 2027-01-10 | No wrong answer, and at the documented sizing every stall of the clients ended with its cause. A ZooKeeper election and the placement at 76% did not | Holds |
 | [second-reading-0.4](../second-reading-0.4.md) | 2027-01-10 | The loss flag of R21 could lose acknowledged records and now ends with the last vacancy; three known issues return in a smaller form | Holds |
 | [second-hour-of-stress](../second-hour-of-stress.md) | 2027-01-10 | No wrong answer in 67 minutes, and the clients' stalls ended with their causes or backlogs. A disk overload can still replace a healthy node, and can halve the goodput | Holds |
+| [power-loss-on-machines](../power-loss-on-machines.md) | 2027-01-10 | No. Ten power losses of one zone, two zones or all servers left a clean history of 1.9 million committed appends, and the cluster recovered unattended | Holds |
+| [release-check-0.4](../release-check-0.4.md) | 2027-01-10 | Six runs with all features on one cluster had no loss or wrong answer in 733,924 acknowledged appends and 20 restores. In a seventh, a zone that was short of CPU time had no voter for at least 95 s | Holds |
+| [second-readings-0.4](../second-readings-0.4.md) | 2027-01-10 | The fix of the loss flag was incomplete and shared its gap with 0.3.1; six checks of live behavior are restored; the gateway test is sound | Holds |
+| [standby-end-anomaly](../standby-end-anomaly.md) | 2027-01-10 | The recorder's false alarm is reproduced on real processes and fixed; the client ended a takeover early only after a false statement to `trust-disks`, which is fixed too | Holds |
+| [upgrade-checks-0.4](../upgrade-checks-0.4.md) | 2027-01-10 | The data of all four releases opens, a rolling upgrade and its rollback leave a clean history, and the ledger of 0.3.1 runs unchanged; the archive's Python package and the upgrade guide needed fixes | Holds |
