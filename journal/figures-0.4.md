@@ -5,7 +5,7 @@ Topic: measurements. Date: 2027-01-10. Result: Against 0.3.1, the p99 is a quart
 ## Problem and method
 
 The manual's figures came from several commits and from busy machines, and some were those of 0.3. This entry measures the code of the release, which is called 0.4 below.
-Fixes continued meanwhile, so series 1 and 2 ran eb854086, series 3 ran 7be95d4b, and series 4 ran 3010feb0. The next two sections are series 1.
+Fixes continued meanwhile, so series 1 and 2 ran eb854086, series 3 ran 7be95d4b, and series 4 and 5 ran 3010feb0. The next two sections are series 1.
 
 Each series had a fresh, otherwise idle VM with 32 AMD EPYC vCPUs and 128 GiB, on a shared host. The data was on tmpfs (`TMPDIR=/dev/shm`) unless a section says otherwise.
 The versions or scenarios of a series alternated, and every run is listed, in order. Latencies are in ms, and CPU time is in us per record.
@@ -158,6 +158,9 @@ Series 4 ran [the manual's command](../docs/operate/backup.md#figures), after mo
 | Restore: MB; seconds with the command's start | 689, 683, 816; 8.0, 7.6, 6.5 |
 | Restore, MB/s | **86, 90, 125** |
 
+Those restores are so small that the command's start weighs heavily. Series 5 therefore had one run without `--instance-cores` and `--no-idle-consumer`, with a wait of 1.1 s. It restored 3,349 MB in 13.6 s, or 246 MB/s.
+With that idle consumer and shared cores, the appends' p99 was 4.80 before, **5.86** with the backup and 4.64 after it, which is 24% more. It was 7.43 in the phase just after the first copy.
+
 ## Highest rate
 
 Series 4 ran these on the VM's one disk, with three nodes, one writer and 40,000 logs. 0.3.1 preceded 0.4 in each job at 400,000 records/s, and the other two rates shared a job. There was no violation.
@@ -174,6 +177,18 @@ Series 4 ran these on the VM's one disk, with three nodes, one writer and 40,000
 
 The first round needed more CPU time per record in both versions, so the host's cores were probably slower then.
 At 200,000 records/s, most seconds had a p99 of 3.4 to 5.7. The slow ones were mostly the last three or four, when the disk's mean write time rose to between 0.5 and 1.1 ms.
+
+Because 0.3.1 had [a p99 of about 4](costs-0.3.1.md) at that rate, series 5 alternated the two versions with `custom --rate 200000 --warm-up 8s --duration 10s --set finalCheck.logFraction=0.02`. No append failed.
+
+| Measure | 0.3.1 | 0.4 |
+|---|---|---|
+| Wait | 126, 10, 0.1 | 63, 0.1, 1.1 |
+| p50 | 7.68, 2.22, 2.14 | 4.09, 2.24, 2.22 |
+| p99 | 156, 4.74, 4.22 | 11.6, 4.16, 4.03 |
+| Highest mean write time of a second | 2.9, 0.2, 0.1 | 0.3, 0.1, 0.1 |
+| Nodes' CPU time | 12.4, 11.3, 11.0 | 12.9, 11.0, 11.0 |
+
+That shows no regression. In both versions, the p99 follows the disk's write time.
 
 The manual's figures of 0.3 for `cpu`, `many-logs` and a slow path were not measured again, and left it.
 
@@ -192,5 +207,5 @@ The manual's figures of 0.3 for `cpu`, `many-logs` and a slow path were not meas
 | Takeovers succeed under overload | Met: within 2 s |
 | No healthy node is replaced under overload | Met for the CPU and the network. **Missed** for the disk |
 | A recovery point of 5 s, and an upload of 200 MB/s | Met |
-| The appends' p99 within 10% with a backup | Met once it has caught up. **Missed** during its first copy |
-| A restore of 200 MB/s | **Missed** for 0.7 GB |
+| The appends' p99 within 10% with a backup | Met once it has caught up, on cores of its own. **Missed** during its first copy, and in one run with shared cores and an idle consumer |
+| A restore of 200 MB/s | Met for 3.3 GB, in one run. **Missed** for 0.7 GB |
