@@ -321,7 +321,7 @@ class HandoverTest {
       List<LogStandby> standbys =
           names.stream().map(name -> successor.openStandby(name, 0, records::addAll)).toList();
       try {
-        var _ =
+        List<CompletableFuture<LogWriter>> handovers =
             successor.handOverLogs(
                 standbys,
                 name -> {
@@ -340,7 +340,12 @@ class HandoverTest {
         failedRelease.completeExceptionally(new IllegalStateException("The first release fails."));
 
         blockedCalls.acquire(15);
-        standbys.getLast().waitForCatchUp().join();
+        // The one later call that returns may be the last standby's, which then takes over.
+        standbys
+            .getLast()
+            .waitForCatchUp()
+            .exceptionallyCompose(_ -> handovers.getLast().thenRun(() -> {}))
+            .join();
         assertThat(blockedCalls.tryAcquire(2, 3, TimeUnit.SECONDS)).as("17 calls").isFalse();
       } finally {
         callEnd.complete(true);
