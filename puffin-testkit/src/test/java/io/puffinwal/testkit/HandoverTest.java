@@ -12,6 +12,8 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.UnavailableException;
+import io.puffinwal.client.internal.handover.Standby;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -515,8 +517,10 @@ class HandoverTest {
     var replayCallStart = new CompletableFuture<Boolean>();
     var replayCallEnd = new CompletableFuture<Boolean>();
     owner.appendRecord(PAYLOAD).join();
+    var open = new CompletableFuture<LogWriter>();
     LogStandby standby =
-        client.openStandby(
+        new Standby(
+            stubOpenWriterAfter(open),
             LOG_NAME,
             0,
             page -> {
@@ -527,9 +531,8 @@ class HandoverTest {
     tailCallStart.join();
     owner.appendRecord(PAYLOAD).join();
     CompletableFuture<LogWriter> takeover = standby.takeOverLog();
-    while (client.getMetrics().openedWriterCount() < 2) {
-      client.openReader(LOG_NAME).getRange().join();
-    }
+    // This stops the tail on the test thread, so only the replay can deliver sequence 1.
+    open.complete(client.openWriter(LOG_NAME).join());
     tailCallEnd.complete(true);
     replayCallStart.join();
 
@@ -544,6 +547,18 @@ class HandoverTest {
     assertThat(nextSequenceAtFailure.join()).isEqualTo(2);
     assertThatThrownBy(catchUp::join).hasCauseInstanceOf(ClosedException.class);
     assertThat(takeover.handle((_, failure) -> failure != null).join()).isEqualTo(isClosed);
+  }
+
+  /** Returns a proxy of {@link #client} whose {@code openWriterAfter} returns {@code open}. */
+  private PuffinClient stubOpenWriterAfter(CompletableFuture<LogWriter> open) {
+    return (PuffinClient)
+        Proxy.newProxyInstance(
+            PuffinClient.class.getClassLoader(),
+            new Class<?>[] {PuffinClient.class},
+            (_, method, arguments) ->
+                method.getName().equals("openWriterAfter")
+                    ? open
+                    : method.invoke(client, arguments));
   }
 
   @Test
