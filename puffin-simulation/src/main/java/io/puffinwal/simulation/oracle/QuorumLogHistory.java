@@ -394,6 +394,9 @@ final class QuorumLogHistory {
   private void addResentRecord(long index, AppendHistory append) {
     QuorumLogHistory other = Objects.requireNonNull(append.segment);
     QuorumLogHistory earlier = other.id.ordinal() < id.ordinal() ? other : this;
+    if (!RecoveryEpochs.isRecoveryEpoch(earlier.commit.epoch())) {
+      earlier.checkAcknowledgedRecoveries(id);
+    }
     if (!RecoveryEpochs.isRecoveryEpoch(earlier.commit.epoch())
         || earlier.startSequence + earlier.commit.end() > append.sequence) {
       return;
@@ -404,6 +407,22 @@ final class QuorumLogHistory {
       append.index = index;
       Arrays.fill(append.copyCountByZone, 0);
     }
+  }
+
+  /**
+   * Treats each recovery's marker that a majority has acknowledged as committed, and checks it. A
+   * resent record can arrive before any message that states that commit position.
+   */
+  private void checkAcknowledgedRecoveries(Object source) {
+    new TreeMap<>(acknowledgedLimitsByEpoch)
+        .forEach(
+            (epoch, limits) -> {
+              long quorumLimit =
+                  Arrays.stream(limits).sorted().toArray()[limits.length - oracle.quorumSize];
+              if (RecoveryEpochs.isRecoveryEpoch(epoch) && quorumLimit > 0) {
+                checkCommit(new Position(epoch, quorumLimit - 1), source);
+              }
+            });
   }
 
   /** Once a later epoch has committed its marker in a segment, the end is final (P3). */
