@@ -36,3 +36,4 @@
 | [second-readings-0.4](../second-readings-0.4.md) | 2027-01-10 | The fix of the loss flag was incomplete and shared its gap with 0.3.1; six checks of live behavior are restored; the gateway test is sound | Holds |
 | [standby-end-anomaly](../standby-end-anomaly.md) | 2027-01-10 | The recorder's false alarm is reproduced on real processes and fixed; the client ended a takeover early only after a false statement to `trust-disks`, which is fixed too | Holds |
 | [upgrade-checks-0.4](../upgrade-checks-0.4.md) | 2027-01-10 | The data of all four releases opens, a rolling upgrade and its rollback leave a clean history, and the ledger of 0.3.1 runs unchanged; the archive's Python package and the upgrade guide needed fixes | Holds |
+| [release-0.4](../release-0.4.md) | 2027-01-10 | The checks of the finished code found no loss or wrong answer beyond the known issues. The p99 of 15 ms holds only on one quiet machine | Holds |
