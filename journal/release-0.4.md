@@ -20,6 +20,7 @@ The product code last changed in 5b0a21d4. Later commits change only tests, the 
 
 **Seed 4000171459** reported `RECORD_IDENTITY`. A writer had recovered its own segment under R29, two of three zones had acknowledged the marker, and the writer sent the next record again in a new segment.
 The oracle learned of a commit only from a message that stated it, and the record arrived first. It now checks a marker that a majority has acknowledged as a commit.
+A reviewer accepted that, and the new rule caught three of four mutations. The fourth sent the marker and did not await its acknowledgements, and ran on this seed alone. No test pins the seed, because any change of the schedule would void it.
 
 **`HandoverTest.atMost16CallsBlockAfterAFailure`** waited for the catch-up of a standby that may already have taken over. A reviewer forced that order, and confirmed that the corrected test still detects 17 calls.
 The reviewer also removed a race from `failsACatchUpOnlyAfterTheReplaysHandlerCall`, with the same assertions.
@@ -34,7 +35,7 @@ The reviewer also removed a race from `failsACatchUpOnlyAfterTheReplaysHandlerCa
 | CI in 10 minutes | **Missed:** 15.5 minutes. [Why](test-scheduling.md) |
 | Node stalls of 20 ms in a zone loss | [Met](control-tasks.md) |
 | A second loss waits 1.5 s at most | [Met](second-loss.md): 1.2 s |
-| A fresh JVM takes over 400 logs in 0.55 s, or 0.35 s with a cache | [Met](owner-group-measurements.md) |
+| A fresh JVM takes over 400 logs in 0.55 s, or 0.35 s with a cache | [Met](owner-group-measurements.md) after a second of warm-up: 0.32 to 0.53 s, and 0.14 to 0.18 s. A client that was just built needs 1.2 s |
 | Half of BookKeeper's p99 through each fault | [Met](steady-tail-beside-bookkeeper.md) |
 | Nine nodes within 15 ms, or the probe plus 5 ms | [**Missed**](nine-nodes.md): 38 ms at best, beside a probe of 23 |
 | No refusal at 75% full | Met with six writer threads. [**Missed**](uneven-writers.md) with three |
