@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.puffinwal</groupId>
   <artifactId>puffin-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.4.1</version>
   <packaging>pom</packaging>
   <name>Puffin WAL</name>
   <description>A quorum write-ahead log with durable, ordered appends across zones.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.puffinwal</groupId>
     <artifactId>puffin-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
   </parent>
   <artifactId>puffin-cli</artifactId>
   <description>The puffin command and the local cluster launcher.</description>

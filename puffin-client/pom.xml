@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.puffinwal</groupId>
     <artifactId>puffin-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
   </parent>
   <artifactId>puffin-client</artifactId>
   <description>The Java client: public API, log layer, quorum log writer and reader.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.puffinwal</groupId>
     <artifactId>puffin-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
   </parent>
   <artifactId>puffin-export-tests</artifactId>
   <description>Exports of simulated clusters. In puffin-cli, these tests would delay its others until the simulator's have ended.</description>

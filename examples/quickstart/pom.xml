@@ -25,7 +25,7 @@
     <dependency>
       <groupId>io.puffinwal</groupId>
       <artifactId>puffin-client</artifactId>
-      <version>0.4.0</version>
+      <version>0.4.1</version>
     </dependency>
   </dependencies>
 
