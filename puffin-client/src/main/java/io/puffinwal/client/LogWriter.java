@@ -78,7 +78,9 @@ public interface LogWriter extends AutoCloseable {
   /**
    * Returns a time that no timestamp of the log's records exceeds, including those of earlier
    * epochs and of pending appends. Read it once a record has committed, and pass it to {@link
-   * #raiseTimestamp} of the log that gets the record's effect. Performs no I/O.
+   * #raiseTimestamp} of the log that gets the record's effect. Performs no I/O. Only an append that
+   * is still pending after a suspension of the whole machine can be dated later, because the client
+   * has yet to learn the time.
    *
    * @throws UnsupportedOperationException only in an application's own implementation
    */
@@ -91,6 +93,10 @@ public interface LogWriter extends AutoCloseable {
    * minTimestampMillis}. Before you append the effect of another log's committed record, pass that
    * record's timestamp. A restore to any time then has the effect only with its cause, even if the
    * two writers' clocks differ. Performs no I/O.
+   *
+   * <p>Directly after a jump of this process's clock, the client checks the value again once it has
+   * the cluster's time. If that check fails, the writer stops with {@link RequestRefusedException},
+   * and has sent no later append. The same holds for {@link #importRecord}.
    *
    * @throws IllegalArgumentException if the value is more than 5 s beyond the cluster's time. The
    *     writer is unchanged

@@ -241,6 +241,17 @@ public interface PuffinClient extends AutoCloseable {
    */
   CompletableFuture<Void> dropConsumer(String name);
 
+  /**
+   * Reads the cluster's time at a moment after this call. It needs a request only while the
+   * client's clock is unconfirmed. Below feature level 6, that request needs the right to read a
+   * log named {@code clock}, which need not exist.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default CompletableFuture<ClusterTime> readClusterTime() {
+    throw createUnsupportedException("readClusterTime");
+  }
+
   /** Returns the current values of the client's counters and gauges. */
   ClientMetrics getMetrics();
 

@@ -1,8 +1,8 @@
 package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.puffinwal.client.ClusterTime;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.RequestRefusedException;
@@ -13,9 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R28: a writer's clock becomes wrong after its open. */
 class RunningClockScenarioTest extends DirectClientScenario {
@@ -254,26 +251,92 @@ class RunningClockScenarioTest extends DirectClientScenario {
   }
 
   @RepeatedTest(2)
-  void importOfAJumpedClocksTimeIsLimitedToTheClustersTime() {
-    startWriter();
-    process.stepClock(Duration.ofDays(1).toNanos());
-    long sequence = waitForResult(writer.importRecord(new byte[1], process.getWallClockMillis()));
-
-    assertThat(readTimestampMillis(sequence) - getTrueMillis()).isBetween(0L, 3_100L);
-  }
-
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "KI-350: the import is accepted before a quorum has confirmed the time",
-      withExceptions = AssertionError.class)
   void importOfAJumpedClocksTimeIsRefused() {
     startWriter();
     process.stepClock(Duration.ofDays(1).toNanos());
 
-    assertThatIllegalArgumentException()
-        .isThrownBy(
-            () -> waitForResult(writer.importRecord(new byte[1], process.getWallClockMillis())));
+    assertWriterStopsBeforeAppend(writer.importRecord(new byte[1], process.getWallClockMillis()));
+  }
+
+  @RepeatedTest(2)
+  void raiseToAJumpedClocksTimeIsRefused() {
+    startWriter();
+    process.shiftWallClock(Duration.ofDays(365));
+    writer.raiseTimestamp(process.getWallClockMillis());
+
+    assertWriterStopsBeforeAppend(writer.appendRecord(new byte[1]));
+  }
+
+  @RepeatedTest(2)
+  void raiseToAJumpedClocksTimeReachesNoEntry() {
+    startWriter();
+    process.shiftWallClock(Duration.ofDays(365));
+    writer.raiseTimestamp(process.getWallClockMillis());
+    var _ = writer.deleteLog();
+    runMillis(2_000);
+
+    writer = waitForResult(client.openWriter("log"));
+    assertThat(writer.getLastTimestampMillis()).isLessThan(getTrueMillis() + 1_100);
+  }
+
+  @RepeatedTest(2)
+  void heldRaiseAppliesOnlyToLaterAppends() {
+    startWriter();
+    runMillis(5_000);
+    long importedMillis = getTrueMillis() - 2_000;
+    suspendProcess(Duration.ofSeconds(3));
+    CompletableFuture<Long> earlier = writer.importRecord(new byte[1], importedMillis);
+    long causeMillis = getTrueMillis() + 3_000;
+    writer.raiseTimestamp(causeMillis);
+    CompletableFuture<Long> later = writer.appendRecord(new byte[1]);
+    writer.raiseTimestamp(causeMillis + 1_000);
+
+    assertThat(readTimestampMillis(waitForResult(earlier))).isEqualTo(importedMillis);
+    assertThat(readTimestampMillis(waitForResult(later))).isEqualTo(causeMillis);
+    assertThat(readTimestampMillis(waitForResult(writer.appendRecord(new byte[1]))))
+        .isEqualTo(causeMillis + 1_000);
+  }
+
+  @RepeatedTest(2)
+  void lastTimestampBoundsAnAppendThatIsHeldAfterAPause() {
+    startWriter();
+    process.pause();
+    runMillis(3_000);
+    process.resume();
+
+    assertLastTimestampBoundsNextAppend();
+  }
+
+  @RepeatedTest(2)
+  void lastTimestampOfAHeldAppendIgnoresAStepOfTheWallClock() {
+    startWriter();
+    for (int days : new int[] {365, -730}) {
+      runMillis(5_000);
+      process.shiftWallClock(Duration.ofDays(days));
+
+      assertLastTimestampBoundsNextAppend();
+    }
+  }
+
+  @RepeatedTest(2)
+  void clusterTimeIsConfirmedAfterEachKindOfClockFault() {
+    startWriter();
+    writer.close();
+    List<Runnable> faults =
+        List.of(
+            () -> {},
+            () -> process.shiftWallClock(Duration.ofDays(1)),
+            () -> process.stepClock(Duration.ofDays(-2).toNanos()),
+            () -> suspendProcess(Duration.ofSeconds(30)));
+    for (Runnable fault : faults) {
+      runMillis(500);
+      fault.run();
+      long startMillis = getTrueMillis();
+      ClusterTime time = waitForResult(client.readClusterTime());
+
+      assertThat(time.timeMillis()).isBetween(startMillis - 1_100, getTrueMillis() + 1_100);
+      assertThat(time.computeLatestMillis()).isBetween(startMillis, getTrueMillis() + 3_000);
+    }
   }
 
   @RepeatedTest(2)
@@ -381,6 +444,25 @@ class RunningClockScenarioTest extends DirectClientScenario {
   private void stepMonotonicClock(Duration step) {
     process.stepClock(step.toNanos());
     process.shiftWallClock(step.negated());
+  }
+
+  private void assertWriterStopsBeforeAppend(CompletableFuture<Long> append) {
+    assertThat(waitForResult(writer.waitForTermination()))
+        .isInstanceOf(RequestRefusedException.class)
+        .hasMessageContaining("beyond the cluster's time");
+    assertThat(append).isCompletedExceptionally();
+
+    writer = waitForResult(client.openWriter("log"));
+    assertThat(writer.getCommittedEndSequence()).isEqualTo(1);
+    assertAppendHasCurrentTime();
+  }
+
+  private void assertLastTimestampBoundsNextAppend() {
+    CompletableFuture<Long> append = writer.appendRecord(new byte[1]);
+    long boundMillis = writer.getLastTimestampMillis();
+
+    assertThat(boundMillis).isLessThanOrEqualTo(getTrueMillis() + 3_100);
+    assertThat(readTimestampMillis(waitForResult(append))).isLessThanOrEqualTo(boundMillis);
   }
 
   private void assertAppendHasCurrentTime() {

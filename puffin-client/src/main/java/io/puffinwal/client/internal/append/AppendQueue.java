@@ -9,6 +9,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.QueueFullException;
 import io.puffinwal.client.QuotaExceededException;
+import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.clock.ClusterClock;
@@ -59,14 +60,6 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   /** A log with more bytes in flight uses the bulk connections. */
   private static final int MAX_LIVE_BYTES = 256 << 10;
 
-  /**
-   * R28: how far an imported timestamp may exceed the cluster's time, as the error of two clocks.
-   */
-  private static final long MAX_IMPORT_LEAD_MILLIS = 2000;
-
-  /** R28: the same for the timestamp of a cause. It exceeds twice the bound of a clock's error. */
-  private static final long MAX_CAUSE_LEAD_MILLIS = 5000;
-
   /** The header and the timestamp. */
   private static final int RECORD_OVERHEAD_BYTES = RecordBatch.RECORD_HEADER_BYTES + Long.BYTES;
 
@@ -79,6 +72,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** R28: only an imported record precedes the opening of its epoch. */
   private final long openingMillis;
+
+  /** R28: stops the writer if a confirmed time refuses a timestamp that it has accepted. */
+  private final Consumer<PuffinException> onFutureTimestamp;
 
   private final int maxInFlightCount;
   private final int maxPendingCount;
@@ -106,6 +102,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   /** R28: the first sequence that waits for the nodes' time, or NO_HOLD. Guarded by this. */
   private long heldStart = NO_HOLD;
 
+  /** R28: null exactly if {@link #heldStart} is NO_HOLD. Guarded by this. */
+  private @Nullable TimeHold hold;
+
   /** R30: whether the log's committed entry announces batches. Guarded by this. */
   private boolean areBatchesPermitted;
 
@@ -132,8 +131,10 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
       LogName name,
       long startSequence,
       long minTimestampMillis,
-      long openingMillis) {
+      long openingMillis,
+      Consumer<PuffinException> onFutureTimestamp) {
     this.context = context;
+    this.onFutureTimestamp = onFutureTimestamp;
     this.openingMillis = openingMillis;
     lastTimestampMillis = minTimestampMillis;
     ClientSettings settings = context.cluster().getSettings();
@@ -152,7 +153,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** Implements {@link LogWriter#appendRecord} for valid arguments. Thread-safe. */
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
-    return acceptAppend(1, buffer, offset, length, PendingAppend.NOT_IMPORTED, callback);
+    long clockMillis = context.clock().findConfirmedMillis();
+    return acceptAppend(
+        1, buffer, offset, length, clockMillis, PendingAppend.NOT_IMPORTED, callback);
   }
 
   /** Accepts a record or a batch, and returns its first sequence. Thread-safe. */
@@ -162,42 +165,56 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
         body.bytes(),
         0,
         body.bytes().length,
+        context.clock().findConfirmedMillis(),
         PendingAppend.NOT_IMPORTED,
         callback);
   }
 
   /** Like {@link #appendBody}, with the timestamp of {@link LogWriter#importRecord}. */
   public void importBody(AppendBody body, long timestampMillis, AppendCallback callback) {
-    checkLead(timestampMillis, MAX_IMPORT_LEAD_MILLIS);
+    long clockMillis = checkLead(timestampMillis, TimeHold.MAX_IMPORT_LEAD_MILLIS);
     acceptAppend(
         body.recordCount(),
         body.bytes(),
         0,
         body.bytes().length,
+        clockMillis,
         Math.max(0, timestampMillis),
         callback);
   }
 
   /** Implements {@link LogWriter#getLastTimestampMillis}. Thread-safe. */
   public synchronized long getLastTimestampMillis() {
-    return lastTimestampMillis;
+    return hold == null
+        ? lastTimestampMillis
+        : Math.max(lastTimestampMillis, hold.computeBoundMillis());
   }
 
   /** Implements {@link LogWriter#raiseTimestamp}. Thread-safe. */
   public void raiseTimestamp(long minTimestampMillis) {
-    checkLead(minTimestampMillis, MAX_CAUSE_LEAD_MILLIS);
+    long clockMillis = checkLead(minTimestampMillis, TimeHold.MAX_CAUSE_LEAD_MILLIS);
     synchronized (this) {
-      lastTimestampMillis = Math.max(lastTimestampMillis, minTimestampMillis);
+      TimeHold currentHold = findHold(clockMillis);
+      if (currentHold == null) {
+        lastTimestampMillis = Math.max(lastTimestampMillis, minTimestampMillis);
+      } else {
+        currentHold.addCause(minTimestampMillis);
+      }
     }
   }
 
-  private void checkLead(long timestampMillis, long maxLeadMillis) {
-    long clusterMillis = context.clock().computeLatestMillis();
-    if (timestampMillis > clusterMillis + maxLeadMillis) {
-      throw new IllegalArgumentException(
-          "Timestamp is beyond the cluster's time, and every later record would repeat it: log=%s timestampMillis=%d clusterTimeMillis=%d. Pass a past Unix time in milliseconds."
-              .formatted(getName(), timestampMillis, clusterMillis));
+  /** Returns the confirmed time of the check, or UNCONFIRMED if a hold must repeat the check. */
+  private long checkLead(long timestampMillis, long maxLeadMillis) {
+    ClusterClock clock = context.clock();
+    long clockMillis = clock.findConfirmedMillis();
+    long clusterMillis =
+        clockMillis == ClusterClock.UNCONFIRMED ? clock.computeLatestMillis() : clockMillis;
+    String refusal =
+        TimeHold.findLeadRefusal(getName(), timestampMillis, clusterMillis, maxLeadMillis);
+    if (refusal != null) {
+      throw new IllegalArgumentException(refusal);
     }
+    return clockMillis;
   }
 
   /** R30: ends the wait of the batches, and of the appends behind them, for the log's entry. */
@@ -210,51 +227,64 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     }
   }
 
-  /**
-   * R28: returns the timestamp of the next record. While the clock is unconfirmed, the record is
-   * held in the backlog with its predecessor's timestamp, which its release can only raise.
-   */
-  private long assignTimestamp(long clockMillis, long importedMillis) {
-    if (clockMillis == ClusterClock.UNCONFIRMED && heldStart == NO_HOLD) {
+  /** R28: returns the current hold, and starts one if {@code clockMillis} is unconfirmed. */
+  private @Nullable TimeHold findHold(long clockMillis) {
+    if (clockMillis == ClusterClock.UNCONFIRMED && hold == null) {
+      var newHold = new TimeHold();
       context.timeListeners().add(this::releaseHeldAppends);
+      hold = newHold;
       heldStart = acceptedEnd;
       directFrames = null;
     }
-    return heldStart == NO_HOLD
-        ? computeTimestamp(clockMillis, importedMillis)
-        : lastTimestampMillis;
+    return hold;
   }
 
-  /** The limit applies to an import that a wrong, unconfirmed clock has admitted. */
   private long computeTimestamp(long clockMillis, long importedMillis) {
     return Math.max(
         lastTimestampMillis,
         importedMillis == PendingAppend.NOT_IMPORTED
             ? Math.max(openingMillis, clockMillis)
-            : Math.min(importedMillis, clockMillis + MAX_IMPORT_LEAD_MILLIS));
+            : importedMillis);
   }
 
-  /**
-   * R28: dates the held appends by their age at the confirmed {@code nowMillis}, and sends them.
-   */
+  /** R28: ends the hold at the confirmed {@code nowMillis}, or stops the writer. */
   private void releaseHeldAppends(long nowMillis) {
+    String refusal;
     synchronized (this) {
-      long nowNanos = context.cluster().getLoop().getNanoTime();
-      for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {
-        if (append.sequence >= heldStart) {
-          long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - append.acceptedNanos);
-          lastTimestampMillis =
-              computeTimestamp(nowMillis - Math.max(0, ageMillis), append.importedMillis);
-          append.crc =
-              AppendChecksums.replaceTimestamp(
-                  append.crc, append.timestampMillis, lastTimestampMillis);
-          append.timestampMillis = lastTimestampMillis;
-        }
+      TimeHold endingHold = requireNonNull(hold);
+      refusal = endingHold.findRefusal(getName(), nowMillis);
+      if (refusal == null) {
+        dateHeldAppends(nowMillis);
+        lastTimestampMillis = Math.max(lastTimestampMillis, endingHold.getMaxCauseMillis());
+        hold = null;
+        heldStart = NO_HOLD;
       }
-      heldStart = NO_HOLD;
     }
-    if (hasBacklog()) {
+    if (refusal != null) {
+      onFutureTimestamp.accept(
+          new RequestRefusedException(
+              refusal
+                  + " This process's clock had jumped and admitted it, so the writer has stopped."));
+    } else if (hasBacklog()) {
       listener.handleQueueChange();
+    }
+  }
+
+  /** R28: dates the held appends by their age, which can only raise their timestamps. */
+  private void dateHeldAppends(long nowMillis) {
+    long nowNanos = context.cluster().getLoop().getNanoTime();
+    for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {
+      if (append.sequence >= heldStart) {
+        long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - append.acceptedNanos);
+        lastTimestampMillis =
+            Math.max(
+                append.timestampMillis,
+                computeTimestamp(nowMillis - Math.max(0, ageMillis), append.importedMillis));
+        append.crc =
+            AppendChecksums.replaceTimestamp(
+                append.crc, append.timestampMillis, lastTimestampMillis);
+        append.timestampMillis = lastTimestampMillis;
+      }
     }
   }
 
@@ -263,15 +293,19 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
       byte[] buffer,
       int offset,
       int length,
+      long clockMillis,
       long importedMillis,
       AppendCallback callback) {
-    long clockMillis = context.clock().findConfirmedMillis();
     CRC32C payloadCrc = new CRC32C();
     payloadCrc.update(buffer, offset, length);
     long sequence;
     long appendCount;
     synchronized (this) {
-      long timestampMillis = assignTimestamp(clockMillis, importedMillis);
+      TimeHold currentHold = findHold(clockMillis);
+      long timestampMillis =
+          currentHold == null
+              ? computeTimestamp(clockMillis, importedMillis)
+              : Math.max(lastTimestampMillis, currentHold.getMaxCauseMillis());
       int crc = AppendChecksums.finishCrc(payloadCrc, timestampMillis);
       if (recordCount > 1
           || !tryAddToFrame(buffer, offset, length, timestampMillis, crc, callback)) {
@@ -282,7 +316,11 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
       acceptedEnd += recordCount;
       appendCount = ++acceptedCount;
       acceptedPayloadBytes += length;
-      lastTimestampMillis = timestampMillis;
+      if (currentHold == null) {
+        lastTimestampMillis = timestampMillis;
+      } else {
+        currentHold.addAppend(context.clock(), importedMillis);
+      }
       commits.offerSample(sequence);
     }
     FlushTrigger trigger = context.trigger();

@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.append;
 
+import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 
 /** Flushes the streams of one event loop, and passes events to them. Not thread-safe. */
 public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler {
@@ -75,10 +77,16 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
    *
    * @param minTimestampMillis R28: the least timestamp of any record
    * @param openingMillis the least timestamp of a record that is not imported
+   * @param onFutureTimestamp stops the writer after an unconfirmed clock has admitted a future time
    */
   public AppendQueue createQueue(
-      LogName name, long startSequence, long minTimestampMillis, long openingMillis) {
-    return new AppendQueue(context, name, startSequence, minTimestampMillis, openingMillis);
+      LogName name,
+      long startSequence,
+      long minTimestampMillis,
+      long openingMillis,
+      Consumer<PuffinException> onFutureTimestamp) {
+    return new AppendQueue(
+        context, name, startSequence, minTimestampMillis, openingMillis, onFutureTimestamp);
   }
 
   /** R28: dates and sends the held appends, as long as the clock is confirmed. */

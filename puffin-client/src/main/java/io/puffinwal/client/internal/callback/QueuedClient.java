@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.callback;
 import io.puffinwal.client.AppendLatencyBucket;
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.ClientMetrics;
+import io.puffinwal.client.ClusterTime;
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerDescription;
 import io.puffinwal.client.ConsumerInfo;
@@ -157,6 +158,11 @@ public final class QueuedClient implements PuffinClient {
   @Override
   public CompletableFuture<Void> dropConsumer(String name) {
     return createQueue().wrapFuture(client.dropConsumer(name));
+  }
+
+  @Override
+  public CompletableFuture<ClusterTime> readClusterTime() {
+    return createQueue().wrapFuture(client.readClusterTime());
   }
 
   @Override

@@ -14,7 +14,7 @@ public record ClockReading(long monotonicNanos, long wallMillis) {
     return wallMillis - start.wallMillis - computeMonotonicMillis(start);
   }
 
-  private long computeMonotonicMillis(ClockReading start) {
+  long computeMonotonicMillis(ClockReading start) {
     return TimeUnit.NANOSECONDS.toMillis(monotonicNanos - start.monotonicNanos);
   }
 }

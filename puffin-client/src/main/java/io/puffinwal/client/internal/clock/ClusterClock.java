@@ -59,12 +59,23 @@ public final class ClusterClock {
         : UNCONFIRMED;
   }
 
-  /** Returns the Unix time by the local clock that has advanced more, confirmed or not. */
+  /**
+   * Returns the Unix time by the local clock that has advanced more. It may be unconfirmed, so it
+   * can refuse a timestamp, but must never admit or date anything.
+   */
   public synchronized long computeLatestMillis() {
     ClockReading start = estimate.time;
     return start.wallMillis()
         + estimate.offsetMillis
         + readLocalClocks().computeMaxElapsedMillis(start);
+  }
+
+  /** Returns the Unix time by the monotonic clock, which a step of the wall clock does not move. */
+  public synchronized long computeMonotonicMillis() {
+    ClockReading start = estimate.time;
+    return start.wallMillis()
+        + estimate.offsetMillis
+        + readLocalClocks().computeMonotonicMillis(start);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.consumer;
 
+import io.puffinwal.client.ClusterTime;
 import io.puffinwal.client.internal.clock.ClockMonitor;
 import io.puffinwal.client.internal.clock.ClockQuery;
 import io.puffinwal.client.internal.clock.ClusterClock;
@@ -8,6 +9,7 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** R28: bounds of the true time, for a consumer that reports changes. Not thread-safe. */
 final class ConsumerClock implements ClockMonitor.ClockUser {
@@ -49,8 +51,13 @@ final class ConsumerClock implements ClockMonitor.ClockUser {
     return clock.computeLatestMillis() + clock.computeMaxErrorMillis();
   }
 
-  /** Runs {@code task} once the clock is confirmed, unless the scope ends first. */
-  void runWhenConfirmed(Runnable task) {
-    monitor.waitForTime(getClockTarget(), timeMillis -> task.run());
+  /**
+   * Passes a confirmed time to {@code onTime}, usually during this call, unless the scope ends
+   * first.
+   */
+  void waitForTime(Consumer<ClusterTime> onTime) {
+    monitor.waitForTime(
+        getClockTarget(),
+        timeMillis -> onTime.accept(new ClusterTime(timeMillis, clock.computeMaxErrorMillis())));
   }
 }

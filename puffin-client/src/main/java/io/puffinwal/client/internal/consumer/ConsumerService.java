@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.consumer;
 
+import io.puffinwal.client.ClusterTime;
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerDescription;
 import io.puffinwal.client.ConsumerInfo;
@@ -74,11 +75,25 @@ public final class ConsumerService {
                     handle.start(future);
                   };
               if (options.reportsChanges()) {
-                new ConsumerClock(cluster, clock, scope, name.name()).runWhenConfirmed(startHandle);
+                new ConsumerClock(cluster, clock, scope, name.name())
+                    .waitForTime(time -> startHandle.run());
               } else {
                 startHandle.run();
               }
             });
+  }
+
+  public void readClusterTime(CompletableFuture<ClusterTime> future) {
+    Scope scope = startOperation("readClusterTime", "*", future);
+    cluster.runWhenReady(
+        scope,
+        () ->
+            new ConsumerClock(cluster, clock, scope, "clock")
+                .waitForTime(
+                    time -> {
+                      scope.end();
+                      future.complete(time);
+                    }));
   }
 
   public void dropConsumer(String name, CompletableFuture<Void> future) {

@@ -4,6 +4,7 @@ import io.puffinwal.client.AppendLatencyBucket;
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.ClientMetrics;
 import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.ClusterTime;
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerDescription;
 import io.puffinwal.client.ConsumerInfo;
@@ -232,6 +233,11 @@ public class ClientCore implements PuffinClient {
   public CompletableFuture<Void> dropConsumer(String name) {
     ConsumerName.validateName(name);
     return submitConsumerCall((consumers, future) -> consumers.dropConsumer(name, future));
+  }
+
+  @Override
+  public CompletableFuture<ClusterTime> readClusterTime() {
+    return submitConsumerCall(ConsumerService::readClusterTime);
   }
 
   @Override

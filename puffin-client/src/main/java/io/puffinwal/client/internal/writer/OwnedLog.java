@@ -126,7 +126,8 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
                 name,
                 log.entry().epochStartSequence(),
                 log.timestampFloorMillis(),
-                log.entry().opening().timeMillis());
+                log.entry().opening().timeMillis(),
+                scope::fail);
     lease =
         new TombstoneGenerationLease(
             cluster,
