@@ -58,11 +58,14 @@ final class ChangeReporter {
   }
 
   /**
-   * Reports the creation in {@code entry}, unless that is done. No tail is running, and the next
-   * one starts at {@code nextSequence}.
+   * Reports the creation in {@code entry} unless that is done, and otherwise a skip of released
+   * records. No tail is running, and the next one starts at {@code nextSequence}.
+   *
+   * @param minTruncationPoint the log is truncated below it, even if {@code entry} does not say so
    */
-  void reportCreation(MetadataEntry entry, long nextSequence) {
+  void reportStart(MetadataEntry entry, long minTruncationPoint, long nextSequence) {
     if (isCreated && entry.creation().equals(creation)) {
+      reportTruncation(minTruncationPoint, nextSequence, clock.computeLatestMillis());
       return;
     }
     long timeMillis = clock.computeLatestMillis();
@@ -76,7 +79,7 @@ final class ChangeReporter {
     }
     isCreated = true;
     adoptEpoch(entry);
-    truncationPoint = Math.min(entry.truncationPoint(), nextSequence);
+    truncationPoint = Math.min(Math.max(entry.truncationPoint(), minTruncationPoint), nextSequence);
     addChange(Kind.CREATED, nextSequence, timeMillis);
   }
 
@@ -116,11 +119,15 @@ final class ChangeReporter {
       adoptEpoch(entry);
       addChange(Kind.OPENED, nextSequence, timeMillis);
     }
-    if (observation.truncationPoint > truncationPoint) {
-      truncationPoint = observation.truncationPoint;
+    reportTruncation(observation.truncationPoint, nextSequence, timeMillis);
+    return true;
+  }
+
+  private void reportTruncation(long newTruncationPoint, long nextSequence, long timeMillis) {
+    if (newTruncationPoint > truncationPoint) {
+      truncationPoint = newTruncationPoint;
       addChange(Kind.TRUNCATED, nextSequence, timeMillis);
     }
-    return true;
   }
 
   private void adoptEpoch(MetadataEntry entry) {

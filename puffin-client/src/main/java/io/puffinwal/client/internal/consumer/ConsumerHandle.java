@@ -56,7 +56,6 @@ final class ConsumerHandle
   private final Scope readScope = scope.createChild();
 
   private final ClientFuture<Void> termination = new ClientFuture<>();
-  private final long consumerId;
   private final RegistrationCheck registration;
   private final CursorWriter cursors;
   private final EventBuffer buffer;
@@ -79,7 +78,6 @@ final class ConsumerHandle
     cluster = reader.cluster();
     reads = reader.reads();
     info = new ConsumerInfo(consumer.name().name(), consumer.name().logPrefix());
-    consumerId = consumer.getId();
     registration = new RegistrationCheck(cluster, scope, consumer);
     cursors = new CursorWriter(cluster, scope, consumer, options.hasPeriodicDelivery());
     ClientSettings settings = cluster.getSettings();
@@ -126,9 +124,7 @@ final class ConsumerHandle
 
   @Override
   public void handleStateChange() {
-    if (cluster.getState().consumers().findById(consumerId) == null) {
-      registration.confirmRegistration(cluster.getState().version(), () -> {});
-    }
+    registration.confirmIfUnlisted(() -> {});
   }
 
   @Override

@@ -195,8 +195,15 @@ final class FollowedLog {
   /** {@code commit} is a committed position of the metadata log, and that of a proven entry. */
   private void resumeAtEntry(
       MetadataEntry entry, Position commit, boolean isProven, Cursors cursors) {
-    if (entry.isDeleted()) {
+    if (entry.isDeleted() && changes == null) {
       handleDeletion(entry, isProven);
+      return;
+    }
+    startSequence = Math.max(getResumeSequence(), cursors.getSequence(context.consumer().ids()));
+    long removalVersion = cursors.getRemovalVersion();
+    if (entry.isDeleted()) {
+      // The reported deletion passes all records of the log.
+      skipTo(entry.truncationPoint(), removalVersion, () -> handleDeletion(entry, isProven));
       return;
     }
     if (changes != null) {
@@ -205,9 +212,7 @@ final class FollowedLog {
     if (cursors.getSequence(List.of(context.consumer().getId())) > 0) {
       cursor.markStored();
     }
-    startSequence = Math.max(getResumeSequence(), cursors.getSequence(context.consumer().ids()));
     storedCursor = cursors.getCursor(context.consumer().ids());
-    long removalVersion = cursors.getRemovalVersion();
     if (commit.end() == 0 && entry.retainedSequence() > startSequence) {
       // An import's first sequence is not final until an entry has committed.
       context
@@ -219,9 +224,17 @@ final class FollowedLog {
     }
   }
 
+  /**
+   * Nodes release records before an entry says so. A tail finds that out by failing, but a reported
+   * creation must state the first stored sequence beforehand, unless a cursor does.
+   */
   private void skipReleased(MetadataEntry entry, long removalVersion) {
-    LongConsumer onStored = stored -> skipTo(entry, stored, removalVersion);
-    if (hasFailed) {
+    LongConsumer onStored =
+        stored -> {
+          long truncationPoint = stored > startSequence ? stored : 0;
+          skipTo(stored, removalVersion, () -> startTail(entry, truncationPoint));
+        };
+    if (hasFailed || (changes != null && storedCursor.sequence() == 0)) {
       context.cursorReader().findStoredSequence(scope, name, entry, startSequence, onStored);
     } else {
       onStored.accept(entry.retainedSequence());
@@ -230,23 +243,27 @@ final class FollowedLog {
 
   /**
    * R26: this consumer's drop may have released the skipped records, or removed its cursor. It must
-   * then fail, and neither skip nor repeat a record.
+   * then fail, and neither skip nor repeat a record. Does nothing once the assignment has ended.
    */
-  private void skipTo(MetadataEntry entry, long storedSequence, long removalVersion) {
+  private void skipTo(long storedSequence, long removalVersion, Runnable onSkipped) {
+    Runnable continueIfAssigned =
+        () -> {
+          if (!scope.isEnded()) {
+            onSkipped.run();
+          }
+        };
     if (storedSequence > startSequence || removalVersion > 0) {
       startSequence = Math.max(startSequence, storedSequence);
-      context.registration().confirmRegistration(removalVersion, () -> startTail(entry));
+      context.registration().confirmRegistration(removalVersion, continueIfAssigned);
     } else {
-      startTail(entry);
+      continueIfAssigned.run();
     }
   }
 
-  private void startTail(MetadataEntry entry) {
-    if (scope.isEnded()) {
-      return;
-    }
+  /** {@code truncationPoint} is the end of the released records that were skipped, or 0. */
+  private void startTail(MetadataEntry entry, long truncationPoint) {
     if (changes != null && !entry.isDeleted()) {
-      changes.reportCreation(entry, startSequence);
+      changes.reportStart(entry, truncationPoint, startSequence);
     }
     long sequence = startSequence;
     var newTail =

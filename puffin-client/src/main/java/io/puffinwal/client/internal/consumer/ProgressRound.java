@@ -94,7 +94,7 @@ final class ProgressRound {
             .flatMap(slot -> ConsumerSlots.streamPartitions(slot, partitionCount).boxed())
             .distinct()
             .toList();
-    var countdown = new Countdown(partitions.size(), this::finishListing);
+    var countdown = new Countdown(partitions.size(), () -> finishListing(partitions.get(0)));
     Iterator<Integer> remaining = partitions.iterator();
     int pendingCount = Math.max(MIN_PENDING_LISTING_COUNT, partitions.size() / LISTING_STEP_COUNT);
     for (int count = 0; count < pendingCount; count++) {
@@ -133,9 +133,14 @@ final class ProgressRound {
     }
   }
 
-  private void finishListing() {
+  /**
+   * The listings omit deleted logs, whose records only a registered consumer must have committed.
+   * Asking every partition in each round would cost more than the listings, so one is asked first.
+   */
+  private void finishListing(int partition) {
     List.copyOf(entryByUnlistedLog.keySet()).forEach(log -> handlePosition(log, null));
-    onEnd.run();
+    CursorCall.refreshRegistry(
+        cluster, scope, partition, () -> context.registration().confirmIfUnlisted(onEnd));
   }
 
   private String getPrefix() {

@@ -35,6 +35,15 @@ final class RegistrationCheck {
     startRound();
   }
 
+  /** Runs {@code onRegistered} at once if the client's state has the consumer. */
+  void confirmIfUnlisted(Runnable onRegistered) {
+    if (cluster.getState().consumers().findById(consumer.getId()) == null) {
+      confirmRegistration(cluster.getState().version(), onRegistered);
+    } else {
+      onRegistered.run();
+    }
+  }
+
   private void startRound() {
     if (isConfirming || waiters.isEmpty()) {
       return;
