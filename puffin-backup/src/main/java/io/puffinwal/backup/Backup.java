@@ -7,8 +7,10 @@ import io.puffinwal.backup.format.UploadSummary;
 import io.puffinwal.backup.read.ConcurrentRequests;
 import io.puffinwal.backup.read.LogScanner;
 import io.puffinwal.backup.read.ManifestCache;
+import io.puffinwal.backup.read.Receipts;
 import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.backup.read.ShardView;
+import io.puffinwal.backup.store.DamagedObjectException;
 import io.puffinwal.backup.store.ObjectStore;
 import io.puffinwal.backup.store.ObjectStore.StoredObject;
 import io.puffinwal.client.EventConsumer;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -86,7 +89,7 @@ public final class Backup {
   }
 
   public BackupStatus readStatus() throws IOException {
-    List<ShardReader> shards = openShards(cache);
+    List<ShardReader> shards = openShards();
     var range = TimeRange.readRange(shards);
     List<UploadSummary> summaries = ShardReader.queryAll(shards, ShardView::getLastSummary);
     return new BackupStatus(
@@ -146,12 +149,12 @@ public final class Backup {
                       view.findSequenceAfter(logName, time.toEpochMilli() - 1),
                       firstSequence,
                       tail.getEndSequence());
-              // No record that the store lacks is dated after the earliest time.
-              Instant earliestTime = Instant.ofEpochMilli(view.getEarliestMillis());
-              if (firstSequence > 0 && sequence == firstSequence && !time.isAfter(earliestTime)) {
+              if (firstSequence > 0
+                  && sequence == firstSequence
+                  && mayLackRecords(view, logName, time)) {
                 throw new BackupException(
-                    "The backup lacks the log's first records, which may match too: log=%s time=%s firstSequence=%d earliestTime=%s. Read from that sequence, or from a later time."
-                        .formatted(logName, time, firstSequence, earliestTime));
+                    "The backup lacks the log's first records, which may match too: log=%s time=%s firstSequence=%d. Read from that sequence, or from a later time."
+                        .formatted(logName, time, firstSequence));
               }
               return sequence;
             });
@@ -215,7 +218,28 @@ public final class Backup {
       throws IOException {
     // A cached manifest would hide a change of its object.
     return BackupVerifier.verifyObjects(
-        store, timeline, openShards(new ManifestCache()), earlierHeads, retention, onBytesRead);
+        store, timeline, createReaders(new ManifestCache()), earlierHeads, retention, onBytesRead);
+  }
+
+  /**
+   * Like {@link #verifyObjects}, but a missing or damaged description of the timeline is one of the
+   * problems. A store has had every timeline from 1 to the last of {@link #listTimelines}.
+   */
+  public static Verification verifyTimeline(
+      ObjectStore store,
+      int timeline,
+      List<HeadHash> earlierHeads,
+      @Nullable Duration retention,
+      LongConsumer onBytesRead)
+      throws IOException {
+    Backup backup;
+    try {
+      backup = new Backup(store, Timeline.readTimeline(store, timeline));
+    } catch (DamagedObjectException e) {
+      return new Verification(
+          timeline, List.of(String.valueOf(e.getMessage())), null, null, Map.of());
+    }
+    return backup.verifyObjects(earlierHeads, retention, onBytesRead);
   }
 
   /**
@@ -226,7 +250,7 @@ public final class Backup {
    * @throws BackupException if the backup cannot restore that time
    */
   public RestorePoint planRestore(@Nullable Instant time, String logPrefix) throws IOException {
-    return RestorePlanner.planRestore(openShards(cache), time, logPrefix);
+    return RestorePlanner.planRestore(openShards(), time, logPrefix);
   }
 
   /**
@@ -244,8 +268,19 @@ public final class Backup {
   }
 
   boolean hasUploads() throws IOException {
-    return ShardReader.queryAll(openShards(cache), view -> view.getCatalog().getUploadCount() > 0)
+    return ShardReader.queryAll(openShards(), view -> view.getCatalog().getUploadCount() > 0)
         .contains(true);
+  }
+
+  /**
+   * Returns true if a record before the log's first stored one may be dated at {@code time} or
+   * later. The earliest time bounds those records, unless the log was imported after it.
+   */
+  private static boolean mayLackRecords(ShardView view, String logName, Instant time)
+      throws IOException {
+    long earliestMillis = view.getEarliestMillis();
+    return time.toEpochMilli() <= earliestMillis
+        || view.findVersion(logName, earliestMillis, Long.MAX_VALUE) == null;
   }
 
   private LogTail readTail(ShardView view, String logName) throws IOException {
@@ -258,11 +293,16 @@ public final class Backup {
     return tail;
   }
 
-  private ShardReader openShard(String logName) {
-    return new ShardReader(new Shard(store, timeline, EventConsumer.computeSlot(logName)), cache);
+  private ShardReader openShard(String logName) throws IOException {
+    return openShards().get(EventConsumer.computeSlot(logName));
   }
 
-  private List<ShardReader> openShards(ManifestCache manifests) {
+  private List<ShardReader> openShards() throws IOException {
+    Receipts receipts = Receipts.readReceipts(store, timeline);
+    return createReaders(cache).stream().map(shard -> shard.reopenWithReceipts(receipts)).toList();
+  }
+
+  private List<ShardReader> createReaders(ManifestCache manifests) {
     return IntStream.range(0, EventConsumer.SLOT_COUNT)
         .mapToObj(index -> new ShardReader(new Shard(store, timeline, index), manifests))
         .toList();

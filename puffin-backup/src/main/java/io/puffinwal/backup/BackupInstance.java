@@ -89,7 +89,8 @@ public final class BackupInstance implements AutoCloseable {
     interval = settings.interval();
     receipts = new ReceiptWriter(store, timeline);
     compactions =
-        new CompactionScheduler(store, timeline, settings.retention(), assignments::containsKey);
+        new CompactionScheduler(
+            store, timeline, settings.retention(), assignments::containsKey, this::endTimeline);
   }
 
   /**
@@ -269,6 +270,11 @@ public final class BackupInstance implements AutoCloseable {
     }
   }
 
+  /** Stops this instance, because the cluster would release records that no restore can reach. */
+  private void endTimeline(Throwable cause) {
+    termination.completeExceptionally(TimelineOpener.describeEnd(timeline, cause));
+  }
+
   private void reportStoreFailure(IOException failure) {
     uploadFailureCount.increment();
     long nowNanos = System.nanoTime();
@@ -346,8 +352,7 @@ public final class BackupInstance implements AutoCloseable {
         LOG.info("Reading a shard again from its cursors. {}", cause.getMessage());
         cluster.logs().restartSlot(slot, slot.token());
       } else if (cause instanceof DiscontinuityException) {
-        termination.completeExceptionally(
-            new BackupException(cause.getMessage() + " " + TimelineOpener.formatRemedy(timeline)));
+        endTimeline(cause);
       } else {
         termination.completeExceptionally(cause);
       }

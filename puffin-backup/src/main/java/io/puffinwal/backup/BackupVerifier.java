@@ -2,16 +2,17 @@ package io.puffinwal.backup;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.puffinwal.backup.format.Receipt;
 import io.puffinwal.backup.format.Sha256;
 import io.puffinwal.backup.format.Timeline;
 import io.puffinwal.backup.read.ConcurrentRequests;
+import io.puffinwal.backup.read.Receipts;
+import io.puffinwal.backup.read.RunVerifier;
 import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.backup.read.ShardVerifier;
 import io.puffinwal.backup.read.ShardView;
 import io.puffinwal.backup.store.DamagedObjectException;
 import io.puffinwal.backup.store.ObjectStore;
-import io.puffinwal.backup.store.ObjectStore.StoredObject;
+import io.puffinwal.client.LogRecord;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -20,9 +21,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies the receipts, the shards and the head hashes of one timeline. */
@@ -34,6 +36,7 @@ final class BackupVerifier {
   private final Timeline timeline;
   private final List<ShardReader> shards;
   private final List<String> problems = new ArrayList<>();
+  private final Map<String, Long> lateSequencesByLogName = new ConcurrentSkipListMap<>();
 
   private BackupVerifier(ObjectStore store, Timeline timeline, List<ShardReader> shards) {
     this.store = store;
@@ -50,40 +53,45 @@ final class BackupVerifier {
       @Nullable Duration retention,
       LongConsumer onBytesRead)
       throws IOException {
-    var verifier = new BackupVerifier(store, timeline, shards);
-    verifier.verifyShards(verifier.readUploadCounts(), onBytesRead);
+    Receipts receipts = Receipts.readReceipts(store, timeline);
+    var verifier =
+        new BackupVerifier(
+            store,
+            timeline,
+            shards.stream().map(shard -> shard.reopenWithReceipts(receipts)).toList());
+    verifier.problems.addAll(receipts.listProblems());
+    verifier.verifyShards(earlierHeads, onBytesRead);
     return verifier.problems.isEmpty()
         ? verifier.verifyHeads(earlierHeads, retention)
-        : new Verification(timeline.number(), verifier.problems, null, null);
+        : new Verification(timeline.number(), verifier.problems, null, null, Map.of());
   }
 
-  private long[] readUploadCounts() throws IOException {
-    long[] uploadCounts = new long[shards.size()];
-    String directory = timeline.getReceiptDirectory();
-    for (StoredObject object : store.listObjects(directory, "")) {
-      try {
-        List<Long> counts = Receipt.readReceipt(store, object.key()).uploadCounts();
-        for (int index = 0; index < Math.min(uploadCounts.length, counts.size()); index++) {
-          uploadCounts[index] = Math.max(uploadCounts[index], counts.get(index));
-        }
-      } catch (DamagedObjectException e) {
-        // A running instance deletes each receipt after it has written the next.
-        if (store.listObjects(directory, "").contains(object)) {
-          problems.add(String.valueOf(e.getMessage()));
-        }
-      }
-    }
-    return uploadCounts;
-  }
+  private void verifyShards(List<HeadHash> earlierHeads, LongConsumer onBytesRead)
+      throws IOException {
+    var listener =
+        new RunVerifier.Listener() {
+          @Override
+          public void handleBlock(long sizeBytes) {
+            onBytesRead.accept(sizeBytes);
+          }
 
-  private void verifyShards(long[] uploadCounts, LongConsumer onBytesRead) throws IOException {
+          @Override
+          public void handleRecord(String logName, LogRecord record, long watermarkMillis) {
+            for (HeadHash head : earlierHeads) {
+              if (record.timestampMillis() <= head.watermarkMillis()
+                  && head.watermarkMillis() <= watermarkMillis) {
+                lateSequencesByLogName.merge(logName, record.sequence(), Math::min);
+              }
+            }
+          }
+        };
     ConcurrentRequests.mapAll(
             store,
-            IntStream.range(0, shards.size()).boxed().toList(),
+            shards,
             MAX_CONCURRENCY,
-            index -> {
+            shard -> {
               try {
-                ShardVerifier.verifyShard(shards.get(index), uploadCounts[index], onBytesRead);
+                ShardVerifier.verifyShard(shard, listener);
                 return Optional.<String>empty();
               } catch (DamagedObjectException e) {
                 return Optional.of(String.valueOf(e.getMessage()));
@@ -120,7 +128,8 @@ final class BackupVerifier {
         timeline.number(),
         problems,
         problems.isEmpty() && watermarkMillis > expiryMillis ? computeHead(watermarkMillis) : null,
-        expiryMillis == 0 ? null : Instant.ofEpochMilli(expiryMillis));
+        expiryMillis == 0 ? null : Instant.ofEpochMilli(expiryMillis),
+        lateSequencesByLogName);
   }
 
   /** Lists the shards again, because a query may have moved to a view with a later expiry. */

@@ -3,6 +3,7 @@ package io.puffinwal.backup;
 import io.puffinwal.backup.compact.Compactor;
 import io.puffinwal.backup.format.Shard;
 import io.puffinwal.backup.format.Timeline;
+import io.puffinwal.backup.read.BrokenChainException;
 import io.puffinwal.backup.store.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +36,7 @@ final class CompactionScheduler implements AutoCloseable {
   private final Timeline timeline;
   private final @Nullable Duration retention;
   private final IntPredicate isOwned;
+  private final Consumer<BrokenChainException> onBrokenChain;
   private final Set<Integer> scheduledIndexes = ConcurrentHashMap.newKeySet();
   private final LongAdder failureCount = new LongAdder();
   private final ExecutorService executor =
@@ -46,11 +49,16 @@ final class CompactionScheduler implements AutoCloseable {
   private long expiryNanos = System.nanoTime() - EXPIRY_LIFETIME.toNanos();
 
   CompactionScheduler(
-      ObjectStore store, Timeline timeline, @Nullable Duration retention, IntPredicate isOwned) {
+      ObjectStore store,
+      Timeline timeline,
+      @Nullable Duration retention,
+      IntPredicate isOwned,
+      Consumer<BrokenChainException> onBrokenChain) {
     this.store = store;
     this.timeline = timeline;
     this.retention = retention;
     this.isOwned = isOwned;
+    this.onBrokenChain = onBrokenChain;
   }
 
   /** Takes every step that is due in the shard. After a failure, the next call tries again. */
@@ -77,6 +85,8 @@ final class CompactionScheduler implements AutoCloseable {
       while (isOwned.test(shardIndex) && compactor.runStep(computeExpiry())) {
         LOG.debug("Took a step of compaction: shard={}", shardIndex);
       }
+    } catch (BrokenChainException e) {
+      onBrokenChain.accept(e);
     } catch (IOException | RuntimeException e) {
       if (!executor.isShutdown()) {
         failureCount.increment();

@@ -7,6 +7,8 @@ import io.puffinwal.backup.format.LogVersion;
 import io.puffinwal.backup.format.StoredConsumer;
 import io.puffinwal.backup.format.UploadSummary;
 import io.puffinwal.backup.read.ConcurrentRequests;
+import io.puffinwal.backup.read.MissingPartException;
+import io.puffinwal.backup.read.PartChecker;
 import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.backup.read.ShardView;
 import io.puffinwal.restore.SourceConsumer;
@@ -48,6 +50,17 @@ final class RestorePlanner {
   static RestorePoint planRestore(
       List<ShardReader> wholeShards, @Nullable Instant time, String logPrefix) throws IOException {
     List<ShardReader> shards = wholeShards.stream().map(ShardReader::reopenBeforeGap).toList();
+    while (true) {
+      try {
+        return planShards(shards, time, logPrefix);
+      } catch (MissingPartException e) {
+        shards = shards.stream().map(shard -> shard.reopenBeforePart(e)).toList();
+      }
+    }
+  }
+
+  private static RestorePoint planShards(
+      List<ShardReader> shards, @Nullable Instant time, String logPrefix) throws IOException {
     TimeRange range = TimeRange.readRange(shards);
     if (time == null || time.toEpochMilli() > range.watermarkMillis()) {
       checkNoGap(shards, range);
@@ -81,7 +94,7 @@ final class RestorePlanner {
   /** A restore that ends before a gap loses the later records, so the caller must name its time. */
   private static void checkNoGap(List<ShardReader> shards, TimeRange range) throws IOException {
     List<String> missingKeys =
-        ShardReader.queryAll(shards, view -> view.getCatalog().findMissingKey(view.getShard()))
+        ShardReader.queryAll(shards, view -> Optional.ofNullable(view.getCatalog().missingKey()))
             .stream()
             .flatMap(Optional::stream)
             .toList();
@@ -136,18 +149,24 @@ final class RestorePlanner {
   private List<PlannedLog> planShard(ShardView view) throws IOException {
     Map<String, LogTail> tails = new TreeMap<>(view.readLastTails());
     tails.keySet().removeIf(name -> !maySelectLog(name));
-    return ConcurrentRequests.mapAll(
-        view.getShard().store(),
-        tails.entrySet(),
-        LOG_CONCURRENCY,
-        log -> planLog(view, log.getKey(), log.getValue()));
+    // No later upload may change a version at that time, whatever times it states.
+    long lastUploadNumber = view.findUploadNumber(timeMillis);
+    List<PlannedLog> logs =
+        ConcurrentRequests.mapAll(
+            view.getShard().store(),
+            tails.entrySet(),
+            LOG_CONCURRENCY,
+            log -> planLog(view, lastUploadNumber, log.getKey(), log.getValue()));
+    PartChecker.checkParts(view, logs.stream().map(PlannedLog::log).toList());
+    return logs;
   }
 
-  private PlannedLog planLog(ShardView view, String name, LogTail tail) throws IOException {
+  private PlannedLog planLog(ShardView view, long lastUploadNumber, String name, LogTail tail)
+      throws IOException {
     long storedSequence = view.getFirstSequence(name, tail);
     long endSequence =
         Math.clamp(view.findSequenceAfter(name, timeMillis), storedSequence, tail.getEndSequence());
-    LogVersion version = view.findVersion(name, timeMillis);
+    LogVersion version = view.findVersion(name, timeMillis, lastUploadNumber);
     if (version == null && endSequence == storedSequence) {
       // The log was created later. A deleted one at sequence 0 keeps its tokens fenced.
       LogVersion last = tail.version();
@@ -166,7 +185,8 @@ final class RestorePlanner {
         cursor =
             cursor != null
                 ? cursor
-                : getTruncationPoint(view.findVersion(name, consumer.absenceMillis()));
+                : getTruncationPoint(
+                    view.findVersion(name, consumer.absenceMillis(), lastUploadNumber));
         cursors.merge(consumer.name(), Math.clamp(cursor, storedSequence, endSequence), Math::min);
       }
     }

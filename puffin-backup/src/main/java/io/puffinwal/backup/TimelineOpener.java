@@ -1,6 +1,7 @@
 package io.puffinwal.backup;
 
 import io.puffinwal.backup.format.Timeline;
+import io.puffinwal.backup.read.BrokenChainException;
 import io.puffinwal.backup.store.ObjectStore;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.ConsumerNotFoundException;
@@ -26,11 +27,11 @@ final class TimelineOpener {
   private TimelineOpener() {}
 
   static String getLogConsumerName(Timeline timeline) {
-    return "backup-" + timeline.id().toString().substring(24);
+    return listConsumerNames(timeline.id()).getFirst();
   }
 
   static String getSnapshotConsumerName(Timeline timeline) {
-    return getLogConsumerName(timeline) + "-snapshots";
+    return listConsumerNames(timeline.id()).getLast();
   }
 
   /** Returns true for a consumer of any backup, which a restored cluster must not have. */
@@ -75,20 +76,43 @@ final class TimelineOpener {
   static void dropEarlierConsumers(PuffinClient client, ObjectStore store, Timeline current)
       throws IOException {
     List<String> registeredNames = listConsumerNames(client);
-    for (int number : Timeline.listNumbers(store)) {
-      if (number < current.number()) {
-        for (String name : listConsumerNames(Timeline.readTimeline(store, number))) {
-          if (registeredNames.contains(name)) {
-            dropConsumer(client, name);
-          }
-        }
+    for (int number = 1; number < current.number(); number++) {
+      UUID id = Timeline.findId(store, number);
+      if (id == null) {
+        warnOfUnknownConsumers(registeredNames, current, number);
+      } else {
+        listConsumerNames(id).stream()
+            .filter(registeredNames::contains)
+            .forEach(name -> dropConsumer(client, name));
       }
     }
+  }
+
+  /** Returns the failure of an instance that cannot continue {@code timeline}. */
+  static BackupException describeEnd(Timeline timeline, Throwable cause) {
+    String problem =
+        cause instanceof BrokenChainException broken ? broken.describeLoss() : cause.getMessage();
+    return new BackupException(problem + " " + formatRemedy(timeline));
   }
 
   static String formatRemedy(Timeline timeline) {
     return "To start a new timeline in this store, pass --timeline %d."
         .formatted(timeline.number() + 1);
+  }
+
+  /** The consumers of a timeline that is lost whole look like those of another store's backup. */
+  private static void warnOfUnknownConsumers(
+      List<String> registeredNames, Timeline current, int lostNumber) {
+    List<String> names =
+        registeredNames.stream()
+            .filter(name -> isBackupConsumer(name) && !name.startsWith(getLogConsumerName(current)))
+            .toList();
+    if (!names.isEmpty()) {
+      LOG.warn(
+          "The store has lost a whole timeline, whose consumers hold records until they are dropped. Run 'puffin consumer drop' for each that no other store's backup uses: timeline={} consumers={}",
+          lostNumber,
+          names);
+    }
   }
 
   /** A second backup of a prefix is valid, but an unmounted store looks the same. */
@@ -142,16 +166,25 @@ final class TimelineOpener {
   /** An instance registers both consumers before its first upload. */
   private static void checkRegistrations(PuffinClient client, ObjectStore store, Timeline timeline)
       throws IOException {
-    if (new Backup(store, timeline).hasUploads()
-        && !listConsumerNames(client).containsAll(listConsumerNames(timeline))) {
+    if (hasUploads(store, timeline)
+        && !listConsumerNames(client).containsAll(listConsumerNames(timeline.id()))) {
       throw new BackupException(
           "The cluster has not kept its records for this backup, because it was restored or a consumer was dropped: consumers=%s. %s"
-              .formatted(listConsumerNames(timeline), formatRemedy(timeline)));
+              .formatted(listConsumerNames(timeline.id()), formatRemedy(timeline)));
     }
   }
 
-  private static List<String> listConsumerNames(Timeline timeline) {
-    return List.of(getLogConsumerName(timeline), getSnapshotConsumerName(timeline));
+  private static boolean hasUploads(ObjectStore store, Timeline timeline) throws IOException {
+    try {
+      return new Backup(store, timeline).hasUploads();
+    } catch (BrokenChainException e) {
+      throw describeEnd(timeline, e);
+    }
+  }
+
+  private static List<String> listConsumerNames(UUID timelineId) {
+    String name = "backup-" + timelineId.toString().substring(24);
+    return List.of(name, name + "-snapshots");
   }
 
   private static List<String> listConsumerNames(PuffinClient client) {

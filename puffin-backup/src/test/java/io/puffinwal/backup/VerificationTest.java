@@ -99,6 +99,7 @@ class VerificationTest extends ShardFixture {
   @Test
   void onlyTheHeadHashDetectsAConsistentlyRewrittenHistory() throws Exception {
     HeadHash head = requireNonNull(verifyShard().head());
+    removeReceipts();
     long number = UPLOAD_COUNT - 1;
     store.objects.remove(shard.getKey(new RunId(number, number)));
     assertThat(verifyShard(head).problems()).singleElement().asString().contains("lost history");
@@ -112,6 +113,7 @@ class VerificationTest extends ShardFixture {
 
   @Test
   void rewrittenUploadBreaksTheLinkOfItsSuccessor() throws Exception {
+    removeReceipts();
     long number = UPLOAD_COUNT - 2;
     String lastKey = shard.getKey(new RunId(number + 1, number + 1));
     byte[] lastUpload = store.objects.remove(lastKey);
@@ -150,6 +152,11 @@ class VerificationTest extends ShardFixture {
 
   private List<String> listProblems() throws IOException {
     return Backup.open(store).verifyObjects(List.of(), null, _ -> {}).problems();
+  }
+
+  /** An uploader refuses a chain that ends before a receipt's count. */
+  private void removeReceipts() {
+    store.objects.keySet().removeIf(key -> key.startsWith(timeline.getReceiptDirectory()));
   }
 
   private void swapObjects(String key, String otherKey) {

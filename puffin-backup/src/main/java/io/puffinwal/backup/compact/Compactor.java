@@ -71,6 +71,8 @@ public final class Compactor {
     if (endIndex > view.getCatalog().runs().size()) {
       return false;
     }
+    // This checks the hashes' links, which no reader would check inside a merged run.
+    var _ = view.readTails(endIndex);
     new RunMerger(view, startIndex, endIndex, limits.targetPartBytes).mergeRuns();
     return true;
   }

@@ -4,11 +4,13 @@ import static java.util.stream.Collectors.toCollection;
 
 import io.puffinwal.backup.store.DamagedObjectException;
 import io.puffinwal.backup.store.ObjectStore;
+import io.puffinwal.client.EventConsumer;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The backup of one history of one cluster, in which a sequence has one record.
@@ -70,6 +72,24 @@ public record Timeline(
     return timeline;
   }
 
+  /**
+   * Returns the id of a timeline, which its runs state too. Returns null if the store has no intact
+   * object with it.
+   */
+  public static @Nullable UUID findId(ObjectStore store, int number) throws IOException {
+    try {
+      return readTimeline(store, number).id;
+    } catch (DamagedObjectException e) {
+      var unknownId = new UUID(0, 0);
+      var unknown = new Timeline(number, unknownId, unknownId, "", "", 0, 0);
+      UUID id = null;
+      for (int index = 0; id == null && index < EventConsumer.SLOT_COUNT; index++) {
+        id = findIdInShard(new Shard(store, unknown, index));
+      }
+      return id;
+    }
+  }
+
   /** Stores this timeline, unless one has its number. Returns the stored one. */
   public Timeline createTimeline(ObjectStore store) throws IOException {
     store.createObject(formatKey(number), Envelope.encodeObject(encodeContent(), new Encoder()));
@@ -94,6 +114,20 @@ public record Timeline(
         .writeString(snapshotPrefix)
         .writeInt(shortRunLength)
         .writeInt(longRunLength);
+  }
+
+  private static @Nullable UUID findIdInShard(Shard shard) throws IOException {
+    for (String directory : List.of(shard.getUploadDirectory(), shard.getRunDirectory())) {
+      for (ObjectStore.StoredObject object : shard.store().listObjects(directory, "")) {
+        try {
+          return Envelope.readContent(
+              shard.store(), object.key(), /* hasData= */ true, (input, _) -> input.readUuid());
+        } catch (DamagedObjectException e) {
+          // The next object may be intact.
+        }
+      }
+    }
+    return null;
   }
 
   private static String formatDirectory(int number) {

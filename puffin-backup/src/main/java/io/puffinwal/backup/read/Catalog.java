@@ -5,35 +5,30 @@ import static java.util.Comparator.reverseOrder;
 
 import io.puffinwal.backup.format.RunId;
 import io.puffinwal.backup.format.Shard;
-import io.puffinwal.backup.store.DamagedObjectException;
+import io.puffinwal.backup.format.Timeline;
 import io.puffinwal.backup.store.ObjectStore.StoredObject;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The runs of one shard. A run that another one contains is <em>replaced</em>, for good, and only
  * such runs are deleted.
  *
  * @param runs the others. They are consecutive from upload 0 on, and the merged ones come first
- * @param hasGap whether the upload after {@code runs} is missing, although a later one exists
+ * @param missingKey the missing object at which {@code runs} end, or null if the chain has no gap
  */
-public record Catalog(List<RunId> runs, List<RunId> replacedRuns, boolean hasGap) {
+public record Catalog(List<RunId> runs, List<RunId> replacedRuns, @Nullable String missingKey) {
   /**
    * Lists the runs. The result includes every upload that had completed before the call.
    *
-   * @throws DamagedObjectException if an upload is missing before the last one
+   * @throws BrokenChainException if an upload is missing before the last one
    */
   public static Catalog listRuns(Shard shard) throws IOException {
-    Catalog catalog = listRunsBeforeGap(shard);
-    Optional<String> missingKey = catalog.findMissingKey(shard);
-    if (missingKey.isPresent()) {
-      throw new DamagedObjectException(missingKey.get(), "or the run with it is missing");
-    }
-    return catalog;
+    return listRunsBeforeGap(shard).checkNoGap(shard);
   }
 
   /** Like {@link #listRuns}, but omits the runs after a missing upload. */
@@ -62,7 +57,7 @@ public record Catalog(List<RunId> runs, List<RunId> replacedRuns, boolean hasGap
       boolean hasGap = runs.size() + replacedRuns.size() < ids.size();
       // A listing can also miss a new upload and show its successor, but not twice.
       if (!hasGap || nextNumber == previousGapNumber) {
-        return new Catalog(runs, replacedRuns, hasGap);
+        return new Catalog(runs, replacedRuns, hasGap ? getUploadKey(shard, nextNumber) : null);
       }
       previousGapNumber = nextNumber;
     }
@@ -72,11 +67,28 @@ public record Catalog(List<RunId> runs, List<RunId> replacedRuns, boolean hasGap
     return runs.isEmpty() ? 0 : runs.getLast().lastNumber() + 1;
   }
 
-  /** Returns the key of the first upload in the gap. */
-  public Optional<String> findMissingKey(Shard shard) {
-    return hasGap
-        ? Optional.of(shard.getKey(new RunId(getUploadCount(), getUploadCount())))
-        : Optional.empty();
+  /** Returns this catalog, or throws {@link BrokenChainException} if it ends at a gap. */
+  Catalog checkNoGap(Shard shard) throws IOException {
+    if (missingKey != null) {
+      // An unmounted directory lists no runs either, but it also lacks the timeline.
+      Timeline.readTimeline(shard.store(), shard.timeline().number());
+      throw new BrokenChainException(missingKey, "or the run with it is missing");
+    }
+    return this;
+  }
+
+  /** Returns a catalog that ends at a gap if it has fewer than {@code minUploadCount} uploads. */
+  Catalog requireUploadCount(Shard shard, long minUploadCount) {
+    return getUploadCount() >= minUploadCount
+        ? this
+        : new Catalog(runs, replacedRuns, getUploadKey(shard, getUploadCount()));
+  }
+
+  /** Returns a catalog that ends before {@code run}, which lacks the object {@code key}. */
+  Catalog endBeforeRun(RunId run, String key) {
+    return runs.contains(run)
+        ? new Catalog(runs.subList(0, runs.indexOf(run)), replacedRuns, key)
+        : this;
   }
 
   /** Returns the number of leading runs that list every log. */
@@ -92,6 +104,10 @@ public record Catalog(List<RunId> runs, List<RunId> replacedRuns, boolean hasGap
   boolean replacesRunOf(Catalog earlier) {
     return getUploadCount() >= earlier.getUploadCount()
         && !Set.copyOf(runs).containsAll(earlier.runs);
+  }
+
+  private static String getUploadKey(Shard shard, long number) {
+    return shard.getKey(new RunId(number, number));
   }
 
   private static void addRuns(Shard shard, String directory, Set<RunId> ids) throws IOException {

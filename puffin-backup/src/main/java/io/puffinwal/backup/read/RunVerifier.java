@@ -10,10 +10,10 @@ import io.puffinwal.backup.format.StoredRecord;
 import io.puffinwal.backup.format.UploadHasher;
 import io.puffinwal.backup.format.UploadSummary;
 import io.puffinwal.backup.store.DamagedObjectException;
+import io.puffinwal.client.LogRecord;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +21,17 @@ import org.jspecify.annotations.Nullable;
 public final class RunVerifier {
   private static final int WINDOW_BYTES = 4 << 20;
 
+  /** Receives what has been read. A repeated verification repeats the calls. */
+  public interface Listener {
+    void handleBlock(long sizeBytes);
+
+    /** {@code watermarkMillis} is that of the shard before the upload of {@code record}. */
+    default void handleRecord(String logName, LogRecord record, long watermarkMillis) {}
+  }
+
   private final Manifest manifest;
-  private final LongConsumer onBytesRead;
+  private final UploadSummary previousUpload;
+  private final Listener listener;
   private final RunScanner scanner;
 
   /** By upload. A base lacks the content of its uploads, and has none. */
@@ -30,9 +39,10 @@ public final class RunVerifier {
 
   private final int[] partSizes;
 
-  private RunVerifier(Manifest manifest, LongConsumer onBytesRead) {
+  private RunVerifier(Manifest manifest, UploadSummary previousUpload, Listener listener) {
     this.manifest = manifest;
-    this.onBytesRead = onBytesRead;
+    this.previousUpload = previousUpload;
+    this.listener = listener;
     scanner = new RunScanner(manifest, WINDOW_BYTES);
     partSizes = new int[manifest.partCount() + 1];
     hashers =
@@ -49,9 +59,9 @@ public final class RunVerifier {
       Manifest manifest,
       UploadSummary previous,
       Map<String, LogTail> previousTails,
-      LongConsumer onBytesRead)
+      Listener listener)
       throws IOException {
-    var verifier = new RunVerifier(manifest, onBytesRead);
+    var verifier = new RunVerifier(manifest, previous, listener);
     String previousName = "";
     for (LogIndex log : manifest.logs()) {
       verifier.checkIndex(log.name().compareTo(previousName) > 0, log.name());
@@ -72,7 +82,7 @@ public final class RunVerifier {
 
   static void verifyLink(UploadSummary previous, Manifest manifest) throws DamagedObjectException {
     if (!manifest.previousHash().equals(previous.hash())) {
-      throw new DamagedObjectException(
+      throw new BrokenChainException(
           manifest.getKey(), "does not continue the hash of its predecessor");
     }
   }
@@ -80,10 +90,12 @@ public final class RunVerifier {
   private void verifyLog(LogIndex log, @Nullable LogTail previous) throws IOException {
     LogVersion version = previous == null ? null : previous.version();
     for (LogVersion next : log.versions()) {
-      version = next;
       if (!hashers.isEmpty()) {
-        getHasher(log, next.uploadNumber()).addVersion(log.name(), next);
+        int index = getUploadIndex(log, next.uploadNumber());
+        hashers.get(index).addVersion(log.name(), next);
+        checkIndex(version == null || mayFollow(next, version, getUploadBefore(index)), log.name());
       }
+      version = next;
     }
     RecordFingerprint lastRecord =
         previous != null
@@ -99,13 +111,33 @@ public final class RunVerifier {
       partSizes[block.partIndex()] += block.sizeBytes();
       List<StoredRecord> records = scanner.readBlock(block);
       for (StoredRecord record : hashers.isEmpty() ? List.<StoredRecord>of() : records) {
-        getHasher(log, record.uploadNumber()).addRecord(log.name(), record);
+        int index = getUploadIndex(log, record.uploadNumber());
+        hashers.get(index).addRecord(log.name(), record);
+        listener.handleRecord(
+            log.name(), record.record(), getUploadBefore(index).watermarkMillis());
       }
       lastRecord = RecordFingerprint.computeFingerprint(records.getLast().record());
       nextSequence = block.endSequence();
-      onBytesRead.accept(block.sizeBytes());
+      listener.handleBlock(block.sizeBytes());
     }
     checkIndex(version != null && log.tail().equals(new LogTail(version, lastRecord)), log.name());
+  }
+
+  /**
+   * Checks what every uploader guarantees. A hash fixes neither the order of versions from
+   * different uploads, nor what a later upload states about earlier times.
+   */
+  private static boolean mayFollow(LogVersion next, LogVersion version, UploadSummary previous) {
+    return next.uploadNumber() >= version.uploadNumber()
+        && next.timeMillis() >= version.timeMillis()
+        && next.epoch() >= version.epoch()
+        && next.truncationPoint() >= version.truncationPoint()
+        && (next.firstSequence() == version.firstSequence() || previous.watermarkMillis() == 0);
+  }
+
+  private static boolean mayFollow(UploadSummary next, UploadSummary previous) {
+    return next.watermarkMillis() >= previous.watermarkMillis()
+        && (next.earliestMillis() == previous.earliestMillis() || previous.watermarkMillis() == 0);
   }
 
   private void verifySizes() throws IOException {
@@ -127,14 +159,23 @@ public final class RunVerifier {
             manifest.getKey(),
             "does not match the hash of upload " + (manifest.id().firstNumber() + index));
       }
+      if (!mayFollow(upload, getUploadBefore(index))) {
+        throw new DamagedObjectException(
+            manifest.getKey(),
+            "removes restorable times in upload " + (manifest.id().firstNumber() + index));
+      }
       previousHash = upload.hash();
     }
   }
 
-  private UploadHasher getHasher(LogIndex log, long uploadNumber) throws DamagedObjectException {
+  private UploadSummary getUploadBefore(int index) {
+    return index == 0 ? previousUpload : manifest.uploads().get(index - 1);
+  }
+
+  private int getUploadIndex(LogIndex log, long uploadNumber) throws DamagedObjectException {
     long index = uploadNumber - manifest.id().firstNumber();
     checkIndex(index >= 0 && index < hashers.size(), log.name());
-    return hashers.get((int) index);
+    return (int) index;
   }
 
   private void checkIndex(boolean isConsistent, String logName) throws DamagedObjectException {

@@ -17,29 +17,57 @@ public final class ShardReader {
   private final Shard shard;
   private final ManifestCache cache;
   private final Request<Shard, Catalog> listRuns;
+  private final boolean allowsGap;
 
   /** Guarded by this. */
   private @Nullable ShardView view;
 
-  /** Lists the shard at the first query. */
+  /** Lists the shard at the first query. It cannot detect the loss of the shard's last uploads. */
   public ShardReader(Shard shard, ManifestCache cache) {
-    this(shard, cache, Catalog::listRuns);
+    this(shard, cache, Catalog::listRunsBeforeGap, /* allowsGap= */ false);
   }
 
-  private ShardReader(Shard shard, ManifestCache cache, Request<Shard, Catalog> listRuns) {
+  private ShardReader(
+      Shard shard, ManifestCache cache, Request<Shard, Catalog> listRuns, boolean allowsGap) {
     this.shard = shard;
     this.cache = cache;
     this.listRuns = listRuns;
+    this.allowsGap = allowsGap;
+  }
+
+  /**
+   * Returns a reader for which the shard has a gap if it ends before a count of {@code receipts},
+   * which must have been read already.
+   */
+  public ShardReader reopenWithReceipts(Receipts receipts) {
+    long minUploadCount = receipts.getUploadCount(shard.index());
+    return new ShardReader(
+        shard,
+        cache,
+        _ -> listRuns.runRequest(shard).requireUploadCount(shard, minUploadCount),
+        allowsGap);
   }
 
   /** Returns a reader for which the shard ends before its first missing upload. */
   public ShardReader reopenBeforeGap() {
-    return new ShardReader(shard, cache, Catalog::listRunsBeforeGap);
+    return new ShardReader(shard, cache, listRuns, /* allowsGap= */ true);
+  }
+
+  /** Returns a reader for which the shard ends before the run that lacks {@code part}, if any. */
+  public ShardReader reopenBeforePart(MissingPartException part) {
+    if (part.getShardIndex() != shard.index()) {
+      return this;
+    }
+    return new ShardReader(
+        shard,
+        cache,
+        _ -> listRuns.runRequest(shard).endBeforeRun(part.getRun(), part.getKey()),
+        allowsGap);
   }
 
   /** Returns a reader that lists the shard anew. */
   public ShardReader reopenShard() {
-    return new ShardReader(shard, cache, listRuns);
+    return new ShardReader(shard, cache, listRuns, allowsGap);
   }
 
   public ObjectStore getStore() {
@@ -82,6 +110,7 @@ public final class ShardReader {
   }
 
   private ShardView listView() throws IOException {
-    return new ShardView(shard, listRuns.runRequest(shard), cache);
+    Catalog catalog = listRuns.runRequest(shard);
+    return new ShardView(shard, allowsGap ? catalog : catalog.checkNoGap(shard), cache);
   }
 }

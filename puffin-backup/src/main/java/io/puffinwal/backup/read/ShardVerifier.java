@@ -7,33 +7,22 @@ import io.puffinwal.backup.store.DamagedObjectException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
 
 /** Verifies the runs of one shard in order. Not thread-safe. */
 public final class ShardVerifier {
-  private final LongConsumer onBytesRead;
+  private final RunVerifier.Listener listener;
 
   /** The uploads below it are verified, so a later view continues with the run that contains it. */
   private long verifiedCount;
 
-  private ShardVerifier(LongConsumer onBytesRead) {
-    this.onBytesRead = onBytesRead;
+  private ShardVerifier(RunVerifier.Listener listener) {
+    this.listener = listener;
   }
 
-  /**
-   * Throws {@link DamagedObjectException} for the first problem.
-   *
-   * @param minUploadCount the number of uploads that the shard is known to have had
-   */
-  public static void verifyShard(ShardReader reader, long minUploadCount, LongConsumer onBytesRead)
+  /** Throws {@link DamagedObjectException} for the first problem. */
+  public static void verifyShard(ShardReader reader, RunVerifier.Listener listener)
       throws IOException {
-    var verifier = new ShardVerifier(onBytesRead);
-    ShardView view = reader.runQuery(verifier::verifyRuns);
-    if (verifier.verifiedCount < minUploadCount) {
-      throw new DamagedObjectException(
-          view.getShard().getKey(new RunId(verifier.verifiedCount, verifier.verifiedCount)),
-          "or the run with it is missing");
-    }
+    reader.runQuery(new ShardVerifier(listener)::verifyRuns);
   }
 
   private ShardView verifyRuns(ShardView view) throws IOException {
@@ -42,7 +31,7 @@ public final class ShardVerifier {
     Map<String, LogTail> tails = view.readTails(startIndex);
     for (int runIndex = startIndex; runIndex < runs.size(); runIndex++) {
       Manifest manifest = view.scanManifest(runIndex);
-      RunVerifier.verifyRun(manifest, view.getSummaryBefore(runIndex), tails, onBytesRead);
+      RunVerifier.verifyRun(manifest, view.getSummaryBefore(runIndex), tails, listener);
       manifest.logs().forEach(log -> tails.put(log.name(), log.tail()));
       verifiedCount = manifest.id().lastNumber() + 1;
     }

@@ -81,6 +81,16 @@ public final class ShardView {
 
   /** Returns the first upload whose watermark reaches {@code timeMillis}, and its predecessor. */
   public List<UploadSummary> findUploadsAround(long timeMillis) throws IOException {
+    long number = findUploadNumber(timeMillis);
+    int runIndex = findRunWithUpload(number);
+    List<UploadSummary> uploads = getManifest(runIndex).uploads();
+    int index = uploads.size() - 1 - (int) (runs.get(runIndex).lastNumber() - number);
+    return List.of(
+        index == 0 ? getSummaryBefore(runIndex) : uploads.get(index - 1), uploads.get(index));
+  }
+
+  /** Returns the number of the first upload whose watermark reaches {@code timeMillis}. */
+  public long findUploadNumber(long timeMillis) throws IOException {
     int runIndex =
         BinarySearch.findFirstIndex(
             runs.size(), at -> getManifest(at).getLastUpload().watermarkMillis() >= timeMillis);
@@ -91,14 +101,12 @@ public final class ShardView {
     int index =
         BinarySearch.findFirstIndex(
             uploads.size(), at -> uploads.get(at).watermarkMillis() >= timeMillis);
-    return List.of(
-        index == 0 ? getSummaryBefore(runIndex) : uploads.get(index - 1), uploads.get(index));
+    return runs.get(runIndex).lastNumber() - (uploads.size() - 1 - index);
   }
 
   /** Returns true if upload {@code number} has {@code hash}, and that has not expired. */
   public boolean hasUpload(long number, String hash) throws IOException {
-    int runIndex =
-        BinarySearch.findFirstIndex(runs.size(), at -> runs.get(at).lastNumber() >= number);
+    int runIndex = findRunWithUpload(number);
     return runIndex < runs.size()
         && getManifest(runIndex).uploads().stream().anyMatch(upload -> upload.hash().equals(hash));
   }
@@ -127,12 +135,18 @@ public final class ShardView {
     return Math.max(tail.version().firstSequence(), base == null ? 0 : base.getStartSequence());
   }
 
-  /** Returns the log's version at {@code timeMillis}, or null if it has none that early. */
-  public @Nullable LogVersion findVersion(String logName, long timeMillis) throws IOException {
-    int runIndex = findFirstRun(logName, tail -> tail.version().timeMillis() > timeMillis);
+  /**
+   * Returns the log's version at {@code timeMillis}, or null if it has none that early. The uploads
+   * after {@code lastUploadNumber} do not count, whatever times they state.
+   */
+  public @Nullable LogVersion findVersion(String logName, long timeMillis, long lastUploadNumber)
+      throws IOException {
+    Predicate<LogVersion> isLater =
+        version -> version.timeMillis() > timeMillis || version.uploadNumber() > lastUploadNumber;
+    int runIndex = findFirstRun(logName, tail -> isLater.test(tail.version()));
     if (runIndex < runs.size()) {
       for (LogVersion version : getLog(runIndex, logName).versions().reversed()) {
-        if (version.timeMillis() <= timeMillis) {
+        if (!isLater.test(version)) {
           return version;
         }
       }
@@ -180,6 +194,15 @@ public final class ShardView {
       runIndex++;
     }
     return runIndex;
+  }
+
+  /** Returns the index of the first run after which the log ends beyond {@code sequence}. */
+  int findRunWithSequence(String logName, long sequence) throws IOException {
+    return findFirstRun(logName, tail -> tail.getEndSequence() > sequence);
+  }
+
+  private int findRunWithUpload(long number) {
+    return BinarySearch.findFirstIndex(runs.size(), at -> runs.get(at).lastNumber() >= number);
   }
 
   private @Nullable LogTail findTailBefore(int runIndex, String logName) throws IOException {

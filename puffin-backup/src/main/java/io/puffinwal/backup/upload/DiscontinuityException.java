@@ -7,4 +7,10 @@ public final class DiscontinuityException extends Exception {
   DiscontinuityException(String message) {
     super(message);
   }
+
+  static DiscontinuityException describeGap(String logName, long startSequence, long endSequence) {
+    return new DiscontinuityException(
+        "The cluster has released records that the backup lacks: log=%s sequences=[%d,%d)."
+            .formatted(logName, startSequence, endSequence));
+  }
 }

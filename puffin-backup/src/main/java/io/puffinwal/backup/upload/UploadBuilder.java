@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,7 @@ final class UploadBuilder {
   private final long number;
   private final long lastChangeMillis;
   private final Map<String, PendingLog> logs = new TreeMap<>();
+  private final Set<String> skippedLogNames = new TreeSet<>();
   private long watermarkMillis;
   private long earliestMillis;
   private List<StoredConsumer> consumers;
@@ -145,6 +148,14 @@ final class UploadBuilder {
             last.firstSequence(),
             Math.max(last.truncationPoint(), change.truncationPoint()),
             Map.copyOf(cursors)));
+  }
+
+  /**
+   * Returns the logs that continue beyond the chain's end. That is right only if the backup has not
+   * committed the records between.
+   */
+  Set<String> getSkippedLogNames() {
+    return skippedLogNames;
   }
 
   /**
@@ -259,8 +270,8 @@ final class UploadBuilder {
   }
 
   private PendingLog createLog(LogChange change) {
-    // The stream starts above the truncation point only at a cursor, which is a gap in a new log.
-    long sequence = isFirstCopy() ? change.nextSequence() : change.truncationPoint();
+    // An import creates a log above sequence 0. A greater start is a skip like any other.
+    long sequence = change.truncationPoint();
     var version =
         new LogVersion(
             number,
@@ -271,8 +282,8 @@ final class UploadBuilder {
             sequence,
             sequence,
             Map.of());
-    if (sequence > 0 && isFirstCopy()) {
-      excludeEarlierTimes();
+    if (sequence > 0) {
+      recordSkip(change.logName());
     }
     var log = new PendingLog(new LogTail(version, RecordFingerprint.NONE));
     log.versions.add(version);
@@ -282,7 +293,7 @@ final class UploadBuilder {
 
   /**
    * Continues {@code log} at {@code sequence}. R26: the consumer skips only what was truncated
-   * before its registration, which the first watermark has passed.
+   * before its registration, which the first watermark has passed, and what it has committed.
    */
   private void skipRecords(String name, PendingLog log, long sequence)
       throws DiscontinuityException {
@@ -290,11 +301,9 @@ final class UploadBuilder {
       return;
     }
     if (!isFirstCopy()) {
-      throw new DiscontinuityException(
-          "The cluster has released records that the backup lacks: log=%s sequences=[%d,%d)."
-              .formatted(name, log.tail.getEndSequence(), sequence));
+      throw DiscontinuityException.describeGap(name, log.tail.getEndSequence(), sequence);
     }
-    excludeEarlierTimes();
+    recordSkip(name);
     LogVersion last = log.tail.version();
     log.addVersion(
         new LogVersion(
@@ -308,9 +317,12 @@ final class UploadBuilder {
             last.cursors()));
   }
 
-  /** A truncation that preceded the backup is in every restore, so its cause must be too. */
-  private void excludeEarlierTimes() {
-    earliestMillis = Math.max(earliestMillis, lastChangeMillis + MAX_CLOCK_ERROR_MILLIS);
+  private void recordSkip(String logName) {
+    skippedLogNames.add(logName);
+    if (isFirstCopy()) {
+      // A truncation that preceded the backup is in every restore, so its cause must be too.
+      earliestMillis = Math.max(earliestMillis, lastChangeMillis + MAX_CLOCK_ERROR_MILLIS);
+    }
   }
 
   private boolean isFirstCopy() {

@@ -13,11 +13,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +38,11 @@ import picocli.CommandLine.Option;
       "  puffin backup verify --store s3://bucket/ledger --head \"$(cat last-audit.txt)\""
     })
 final class VerifyCommand implements Callable<Integer>, ReadOnlyCommand {
-  record TimelineResult(int timeline, @Nullable String head, @Nullable String expiryTime) {}
+  record TimelineResult(
+      int timeline,
+      @Nullable String head,
+      @Nullable String expiryTime,
+      Map<String, Long> lateRecords) {}
 
   /** {@code head} is that of the last of {@code timelines}. */
   record Result(@Nullable String head, List<TimelineResult> timelines, List<String> problems) {}
@@ -66,21 +72,26 @@ final class VerifyCommand implements Callable<Integer>, ReadOnlyCommand {
         var _ = new ProgressPrinter(() -> "Verified " + Units.formatByteSize(readBytes.sum()))) {
       Integer selected = storeOptions.getTimeline();
       SortedSet<Integer> numbers =
-          new TreeSet<>(selected == null ? Backup.listTimelines(store) : List.of(selected));
+          new TreeSet<>(
+              selected == null
+                  ? IntStream.rangeClosed(1, Backup.listTimelines(store).getLast()).boxed().toList()
+                  : List.of(selected));
       heads.forEach(head -> numbers.add(head.timeline()));
       for (int number : numbers) {
         Verification verification =
-            Backup.open(store, number)
-                .verifyObjects(
-                    heads.stream().filter(head -> head.timeline() == number).toList(),
-                    retention,
-                    readBytes::add);
+            Backup.verifyTimeline(
+                store,
+                number,
+                heads.stream().filter(head -> head.timeline() == number).toList(),
+                retention,
+                readBytes::add);
         problems.addAll(verification.problems());
         timelines.add(
             new TimelineResult(
                 number,
                 Objects.toString(verification.head(), null),
-                Objects.toString(verification.expiryTime(), null)));
+                Objects.toString(verification.expiryTime(), null),
+                verification.lateSequencesByLogName()));
       }
     }
     var result = new Result(timelines.getLast().head, timelines, problems);
@@ -97,6 +108,11 @@ final class VerifyCommand implements Callable<Integer>, ReadOnlyCommand {
     }
     var text = new StringBuilder();
     for (TimelineResult timeline : result.timelines) {
+      timeline.lateRecords.forEach(
+          (logName, sequence) ->
+              text.append(
+                  "A head hash does not cover records that were stored after it, but are dated before its watermark. Unless they were imported or their writer had paused, they are forged: timeline=%d log=%s firstSequence=%d\n"
+                      .formatted(timeline.timeline, logName, sequence)));
       text.append("Timeline %d is intact. ".formatted(timeline.timeline));
       if (timeline.expiryTime != null) {
         text.append(
