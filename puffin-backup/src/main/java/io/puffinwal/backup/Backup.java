@@ -254,16 +254,17 @@ public final class Backup {
   }
 
   /**
-   * Refuses the cluster that this timeline copies. A restore would fence its running writers.
+   * Refuses the cluster that this store copies, in whichever timeline. A restore would fence its
+   * running writers.
    *
-   * @throws BackupException if the cluster of {@code client} has this timeline's consumer
+   * @throws BackupException if the cluster of {@code client} has the consumer of a timeline
+   * @throws UncheckedIOException if the store fails
    */
   public void checkRestoreTarget(PuffinClient client) {
-    String consumerName = TimelineOpener.getLogConsumerName(timeline);
-    if (client.listConsumers().join().stream().anyMatch(next -> next.name().equals(consumerName))) {
-      throw new BackupException(
-          "The cluster is the source of this backup, and a restore would fence its writers: consumer=%s. Restore into another cluster, or first drop the backup's consumers. Nothing was changed."
-              .formatted(consumerName));
+    try {
+      TimelineOpener.checkRestoreTarget(client, store);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

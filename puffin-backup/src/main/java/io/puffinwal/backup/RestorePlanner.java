@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,13 +137,29 @@ final class RestorePlanner {
    */
   private static Collection<StoredConsumer> listConsumers(
       List<ShardReader> shards, long timeMillis, String logPrefix) throws IOException {
+    List<UploadSummary> uploads =
+        ShardReader.queryAll(shards, view -> view.findUploadsAround(timeMillis)).stream()
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingLong(UploadSummary::watermarkMillis))
+            .toList();
     Map<Long, StoredConsumer> consumers = new LinkedHashMap<>();
-    ShardReader.queryAll(shards, view -> view.findUploadsAround(timeMillis)).stream()
-        .flatMap(List::stream)
-        .sorted(Comparator.comparingLong(UploadSummary::watermarkMillis))
-        .flatMap(upload -> upload.consumers().stream())
-        .filter(consumer -> LogSelection.isOverlapping(consumer.logPrefix(), logPrefix))
-        .forEach(consumer -> consumers.put(consumer.id(), consumer));
+    Set<String> unexpiredNames = new HashSet<>();
+    for (UploadSummary upload : uploads) {
+      for (StoredConsumer consumer : upload.consumers()) {
+        // An expiry that only a later list shows may follow the time, and the backup has its
+        // records.
+        boolean mayExpireLater =
+            consumer.isExpired()
+                && upload.watermarkMillis() > timeMillis
+                && unexpiredNames.contains(consumer.name());
+        if (!mayExpireLater && LogSelection.isOverlapping(consumer.logPrefix(), logPrefix)) {
+          consumers.put(consumer.id(), consumer);
+          if (!consumer.isExpired()) {
+            unexpiredNames.add(consumer.name());
+          }
+        }
+      }
+    }
     return consumers.values();
   }
 
@@ -179,7 +196,7 @@ final class RestorePlanner {
     boolean isDeleted = version != null && version.isDeleted() && truncationPoint == endSequence;
     Map<String, Long> cursors = new HashMap<>();
     for (StoredConsumer consumer : consumers) {
-      if (consumer.holdsLog(name) && !isDeleted) {
+      if (consumer.holdsVersion(name, version) && !isDeleted) {
         Long cursor = version == null ? null : version.cursors().get(consumer.id());
         // R26: a consumer may skip only what was truncated before its registration.
         cursor =
@@ -227,7 +244,19 @@ final class RestorePlanner {
         cursors.put(planned.log.name(), cursor);
       }
     }
+    // Release 0.4.0 stored no flags, so only its cursors show that a consumer held internal logs.
+    boolean includesInternalLogs =
+        consumer.includesInternalLogs()
+            || (!consumer.isExpired()
+                && consumer.logPrefix().isEmpty()
+                && !cursors.keySet().stream().allMatch(consumer::holdsLog));
     return new SourceConsumer(
-        consumer.name(), consumer.logPrefix(), consumer.principal(), consumer.isExpired(), cursors);
+        consumer.name(),
+        consumer.logPrefix(),
+        consumer.principal(),
+        consumer.isExpired(),
+        includesInternalLogs,
+        consumer.isExemptFromCap(),
+        cursors);
   }
 }

@@ -88,6 +88,19 @@ final class TimelineOpener {
     }
   }
 
+  /** See {@link Backup#checkRestoreTarget}. */
+  static void checkRestoreTarget(PuffinClient client, ObjectStore store) throws IOException {
+    List<String> registeredNames = listConsumerNames(client);
+    for (int number : Timeline.listNumbers(store)) {
+      UUID id = Timeline.findId(store, number);
+      if (id != null && registeredNames.contains(listConsumerNames(id).getFirst())) {
+        throw new BackupException(
+            "The cluster is the source of this backup, and a restore would fence its writers: timeline=%d consumers=%s. Restore into another cluster, or first drop the backup's consumers. Nothing was changed."
+                .formatted(number, listConsumerNames(id)));
+      }
+    }
+  }
+
   /** Returns the failure of an instance that cannot continue {@code timeline}. */
   static BackupException describeEnd(Timeline timeline, Throwable cause) {
     String problem =

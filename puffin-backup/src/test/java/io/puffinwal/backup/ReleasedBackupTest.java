@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.restore.SourceConsumer;
 import io.puffinwal.restore.SourceLog;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Timeout;
  */
 @Timeout(300)
 class ReleasedBackupTest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final String SNAPSHOT_LOG = "_snapshots/accounts/ledger/held";
   private static final HeadHash HEAD =
       HeadHash.parseHead(
@@ -77,6 +76,20 @@ class ReleasedBackupTest {
             tuple("ledger/deleted", 3L, 3L, true),
             tuple("ledger/held", 8L, 10L, false),
             tuple("ledger/truncated", 4L, 6L, false));
+  }
+
+  @Test
+  void infersInternalLogsFromTheStoredCursors() throws IOException {
+    assertThat(Backup.open(store).planRestore(null, "").listConsumers())
+        .extracting(
+            SourceConsumer::name,
+            SourceConsumer::includesInternalLogs,
+            consumer -> consumer.cursorsByLogName().get(SNAPSHOT_LOG))
+        .containsExactly(
+            tuple("all", false, null),
+            tuple("archive", true, 1L),
+            tuple("audit", false, null),
+            tuple("warehouse", false, null));
   }
 
   private static String decodePayload(LogRecord record) {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.PuffinClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -72,6 +74,11 @@ class ImportIT {
       source.runCommand("log append ledger/1 --batch-size 2", "b\nc\n").assertExitCode(0);
       source.runCommand("log append ledger/1", "d\n").assertExitCode(0);
       source.runSuccessfully("log truncate ledger/1 --below 3 --yes");
+      client
+          .openEventConsumer(
+              "warehouse", "ledger/", ConsumerOptions.DEFAULT.withInternalLogs().withCapExemption())
+          .join()
+          .close();
     } finally {
       source.stopCluster();
     }
@@ -83,12 +90,23 @@ class ImportIT {
             .runSuccessfully(exportCommand + String.join(" --directory ", dataDirectories))
             .stdout();
 
+    assertThat(export).startsWith("{\"header\":{\"formatVersion\":2,");
+    source.startCluster("");
+    try {
+      assertRefused(source, export, "the cluster is the source of this export");
+    } finally {
+      source.stopCluster();
+    }
+
     var target = new CommandRunner(Files.createDirectory(directory.resolve("target")));
     try (PuffinClient client = connectClient(target.startCluster(""))) {
       assertRefused(target, failedExport, "--accept-incomplete");
       assertThat(target.runCommand("log import -", export).assertExitCode(0).stdout())
           .contains("Imported 1 logs with 1 records.", "Restored 1 consumers");
 
+      assertThat(client.describeConsumers().join())
+          .singleElement()
+          .matches(consumer -> consumer.includesInternalLogs() && consumer.isExemptFromCap());
       assertThat(target.runSuccessfully("log read ledger/1").stdout()).isEqualTo("d\n");
       assertThat(client.listConsumerCursors("warehouse").join())
           .containsExactly(new ConsumerCursor("warehouse", "ledger/1", 1, 3, 4));
@@ -327,15 +345,8 @@ class ImportIT {
     var runner = new CommandRunner(directory);
     runner.startCluster("");
     try {
-      for (String nodeId : List.of("a1", "b1", "c1")) {
-        Path configFile = directory.resolve("cluster/" + nodeId + ".yaml");
-        Files.writeString(
-            configFile,
-            "limits: [{logPrefix: limited, maxRetainedBytes: 100KiB}]\n"
-                + Files.readString(configFile));
-      }
-      runner.stopCluster();
-      runner.startCluster("");
+      prependConfig(
+          runner, directory, "limits: [{logPrefix: limited, maxRetainedBytes: 100KiB}]\n");
       String lineSuffix = ",\"payloadBase64\":\"" + "A".repeat(16_000) + "\"}";
       Path file =
           Files.write(
@@ -351,6 +362,55 @@ class ImportIT {
     } finally {
       runner.stopCluster();
     }
+  }
+
+  @Test
+  void truncatesHeldRecordsThatExceedALimitWithoutExpiringTheirConsumers(@TempDir Path directory)
+      throws Exception {
+    var runner = new CommandRunner(directory);
+    runner.startCluster("");
+    try {
+      prependConfig(
+          runner,
+          directory,
+          "consumers: {maxHeldShare: 50%}\nlimits: [{logPrefix: limited, maxRetainedBytes: 4MiB}]\n");
+      String lineFormat =
+          "{\"log\":\"limited\",\"sequence\":%d,\"truncated\":%b,\"payloadBase64\":\""
+              + "A".repeat(16_000)
+              + "\"}";
+      List<String> lines = new ArrayList<>();
+      for (String name : List.of("current", "lagging")) {
+        lines.add(
+            "{\"consumer\":{\"name\":\"%s\",\"logPrefix\":\"\",\"principal\":\"\"}}"
+                .formatted(name));
+      }
+      IntStream.range(0, 1500)
+          .forEach(index -> lines.add(lineFormat.formatted(index, index < 1499)));
+      lines.add("{\"cursor\":{\"consumer\":\"current\",\"log\":\"limited\",\"sequence\":1500}}");
+      Path file = Files.write(directory.resolve("records.jsonl"), lines);
+
+      runner.runSuccessfully("log import --accept-unverified " + file);
+
+      try (PuffinClient client = connectClient(runner.startCluster(""))) {
+        assertThat(client.listLogCursors("limited").join())
+            .containsExactly(
+                new ConsumerCursor("current", "limited", 1500, 1499, 1500),
+                new ConsumerCursor("lagging", "limited", 0, 1499, 1500));
+      }
+    } finally {
+      runner.stopCluster();
+    }
+  }
+
+  /** Restarts the cluster with {@code lines} at the start of each node's configuration. */
+  private static void prependConfig(CommandRunner runner, Path directory, String lines)
+      throws Exception {
+    for (String nodeId : List.of("a1", "b1", "c1")) {
+      Path configFile = directory.resolve("cluster/" + nodeId + ".yaml");
+      Files.writeString(configFile, lines + Files.readString(configFile));
+    }
+    runner.stopCluster();
+    runner.startCluster("");
   }
 
   private static void assertRefused(CommandRunner runner, String export, String expectedReason)

@@ -17,13 +17,15 @@ import org.junit.jupiter.api.Test;
  * regenerate them. {@code ReleasedBackupTest} describes that cluster.
  */
 class ReleasedFormatsIT extends CommandClusterFixture {
+  private static final String SNAPSHOT_LOG = "_snapshots/accounts/ledger/held";
   private static final Path EXPORT = Path.of("src/test/resources/export-0.4.0.jsonl");
   private static final String BACKUP = "../puffin-backup/src/test/resources/backup-0.4.0.zip";
 
   @Test
   void importsAnExportOfRelease040() throws Exception {
     try (PuffinClient client = startCluster()) {
-      runner.runSuccessfully("log import " + EXPORT.toAbsolutePath());
+      assertThat(runner.runSuccessfully("log import " + EXPORT.toAbsolutePath()).stderr())
+          .contains("does not state the options");
 
       assertSourceState(client);
     }
@@ -62,9 +64,9 @@ class ReleasedFormatsIT extends CommandClusterFixture {
             new ConsumerCursor("archive", "ledger/held", 10, 8, 10),
             new ConsumerCursor("audit", "ledger/held", 3, 8, 10),
             new ConsumerCursor("warehouse", "ledger/held", 5, 8, 10));
-    assertThat(client.openReader("_snapshots/accounts/ledger/held").getRange().join())
-        .extracting("startSequenceInclusive", "endSequenceExclusive")
-        .containsExactly(2L, 3L);
+    assertThat(client.listLogCursors(SNAPSHOT_LOG).join())
+        .filteredOn(cursor -> !cursor.consumerName().startsWith("backup-"))
+        .containsExactly(new ConsumerCursor("archive", SNAPSHOT_LOG, 1, 2, 3));
     assertThat(client.openWriter("ledger/deleted").join().getSettledEndSequence()).isEqualTo(3);
   }
 }

@@ -3,7 +3,6 @@ package io.puffinwal.restore;
 import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
-import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeExpiredException;
@@ -11,6 +10,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.RecordIterator;
 import io.puffinwal.protocol.metadatalog.Reservation;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,8 +18,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Compares one log of the cluster with its source, and then completes it. Not thread-safe. */
@@ -27,39 +25,53 @@ final class LogRestorer {
   /** R28: the cluster refuses a timestamp that is further ahead of its time. */
   private static final long MAX_TIMESTAMP_LEAD_MILLIS = 2000;
 
+  /** A wait of this length makes the restore truncate what it can, in case a limit is its cause. */
+  private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(200);
+
   private final PuffinClient client;
   private final RestoreSource source;
   private final SourceLog log;
+  private final ConsumerRestorer consumers;
   private final RestoreSettings settings;
 
   /** Null if the log is absent or deleted in the cluster. */
   private @Nullable LogRange existingRange;
 
-  LogRestorer(PuffinClient client, RestoreSource source, SourceLog log, RestoreSettings settings) {
+  LogRestorer(
+      PuffinClient client,
+      RestoreSource source,
+      SourceLog log,
+      ConsumerRestorer consumers,
+      RestoreSettings settings) {
     this.client = client;
     this.source = source;
     this.log = log;
+    this.consumers = consumers;
     this.settings = settings;
   }
 
-  SourceLog getLog() {
-    return log;
-  }
-
-  /** Fails unless the log is absent or a prefix of its source. Changes nothing. */
-  void verifyTarget(ConsumerRestorer consumers) throws IOException {
+  /**
+   * Fails unless the log was never created, was deleted at its source's first sequence, or is a
+   * prefix of its source. Changes nothing.
+   *
+   * @param clusterMillis the cluster's time, against which it checks the log's timestamps
+   */
+  void verifyTarget(long clusterMillis) throws IOException {
     if (!settings.capsTimestamps()
-        && log.lastTimestampMillis() > System.currentTimeMillis() + MAX_TIMESTAMP_LEAD_MILLIS) {
+        && log.lastTimestampMillis() > clusterMillis + MAX_TIMESTAMP_LEAD_MILLIS) {
       throw new RestoreException(
-          "log=%s has a record from the future: time=%s. Nothing was changed. Check this machine's clock, or pass --cap-timestamps to give such records the current time."
-              .formatted(log.name(), Instant.ofEpochMilli(log.lastTimestampMillis())));
+          "log=%s has a record from the future: time=%s clusterTime=%s. Nothing was changed. Check the nodes' clocks, or pass --cap-timestamps to give such records the current time."
+              .formatted(
+                  log.name(),
+                  Instant.ofEpochMilli(log.lastTimestampMillis()),
+                  Instant.ofEpochMilli(clusterMillis)));
     }
-    LogReader reader = client.openReader(log.name());
     LogRange range;
     try {
-      range = reader.getRange().join();
+      range = client.openReader(log.name()).getRange().join();
     } catch (CompletionException e) {
-      if (e.getCause() instanceof LogNotFoundException) {
+      if (e.getCause() instanceof LogNotFoundException absence) {
+        absence.getDeletedEndSequence().ifPresent(this::verifyDeletedEnd);
         return;
       }
       throw e;
@@ -68,7 +80,7 @@ final class LogRestorer {
     if (startSequence < log.firstSequence()
         || startSequence > log.truncationPoint()
         || range.endSequenceExclusive() > log.endSequence()
-        || !hasSourceRecords(reader, range)) {
+        || !hasSourceRecords(startSequence, range.endSequenceExclusive())) {
       throw new RestoreException(
           "log=%s exists with other records than its source: sequences=[%d,%d) sourceSequences=[%d,%d). Nothing was changed. Restore into another cluster, or select other logs."
               .formatted(
@@ -82,10 +94,17 @@ final class LogRestorer {
     existingRange = range;
   }
 
-  private boolean hasSourceRecords(LogReader reader, LogRange range) throws IOException {
-    long startSequence = range.startSequenceInclusive();
+  private void verifyDeletedEnd(long endSequence) {
+    if (endSequence != log.firstSequence()) {
+      throw new RestoreException(
+          "log=%s was deleted earlier in this cluster, or did not exist at the time of an earlier restore, so it continues at sequence=%d, but sourceSequences=[%d,%d). Nothing was changed. Restore into another cluster, or select other logs."
+              .formatted(log.name(), endSequence, log.firstSequence(), log.endSequence()));
+    }
+  }
+
+  private boolean hasSourceRecords(long startSequence, long endSequence) throws IOException {
     try (RecordIterator stored =
-            reader.iterateRecords(startSequence, range.endSequenceExclusive());
+            client.openReader(log.name()).iterateRecords(startSequence, endSequence);
         RestoreSource.RecordReader records = source.openRecords(log, startSequence)) {
       while (stored.hasNext()) {
         LogRecord actual = stored.next();
@@ -104,34 +123,45 @@ final class LogRestorer {
     return true;
   }
 
-  /**
-   * Appends the missing records after {@link #verifyTarget}. If the log has yet to be truncated,
-   * passes its open writer to {@code onUntruncated}.
-   */
-  void restoreRecords(Consumer<LogWriter> onUntruncated) throws IOException {
+  /** Completes the log and its cursors, after {@link #verifyTarget} and the consumers' opens. */
+  void restoreLog() throws IOException {
     if (isRestored()) {
+      consumers.commitCursors(log, log.endSequence());
       return;
     }
-    LogWriter writer = client.openWriter(log.name()).join();
+    // One open does everything, because another could consume an application's next token.
+    try (LogWriter writer = client.openWriter(log.name()).join()) {
+      verifySettledRecords(writer.getSettledEndSequence());
+      appendRecords(writer, writer.getSettledEndSequence());
+      if (log.isDeleted()) {
+        writer.deleteLog().join();
+      } else {
+        truncateCommittedRecords(writer);
+      }
+    }
+  }
+
+  /** An open can commit appends that an interrupted restore had left pending. */
+  private void verifySettledRecords(long settledEndSequence) throws IOException {
     long sequence =
         existingRange == null ? log.firstSequence() : existingRange.endSequenceExclusive();
-    long settledEndSequence = writer.getSettledEndSequence();
-    if (settledEndSequence != sequence) {
-      // Only an open reveals the end of a deleted log, and that open creates it again.
-      if (existingRange == null && settledEndSequence == writer.getStartSequence()) {
-        writer.deleteLog().join();
-      }
+    if (settledEndSequence != sequence
+        && (settledEndSequence < sequence
+            || settledEndSequence > log.endSequence()
+            || !hasSourceRecords(sequence, settledEndSequence))) {
       throw new RestoreException(
-          "log=%s continues at sequence=%d, but expectedSequence=%d. It was deleted earlier in this cluster, or an append was pending; in that case repeat the restore."
+          "Another writer has changed log=%s since the restore compared it: endSequence=%d expectedEndSequence=%d. Stop the applications, and restore into another cluster."
               .formatted(log.name(), settledEndSequence, sequence));
     }
-    appendRecords(writer, sequence);
-    if (log.isDeleted()) {
-      writer.deleteLog().join();
-    } else if (writer.getStartSequence() < log.truncationPoint()) {
-      onUntruncated.accept(writer);
-    } else {
-      writer.close();
+  }
+
+  /** Commits the cursors and then the truncation, each as far as the records are committed. */
+  private void truncateCommittedRecords(LogWriter writer) {
+    long committedEndSequence = writer.getCommittedEndSequence();
+    consumers.commitCursors(log, committedEndSequence);
+    long startSequence = Math.min(committedEndSequence, log.truncationPoint());
+    if (startSequence > writer.getStartSequence()) {
+      writer.truncateLog(startSequence).join();
     }
   }
 
@@ -209,18 +239,19 @@ final class LogRestorer {
     }
   }
 
+  /** The source's truncated records did not count towards its limits, so a stall truncates them. */
   private void waitForCluster(LogWriter writer, CompletableFuture<Void> future) {
-    while (true) {
-      long committedEndSequence = writer.getCommittedEndSequence();
-      try {
-        future.copy().orTimeout(settings.commitTimeout().toNanos(), TimeUnit.NANOSECONDS).join();
-        return;
-      } catch (CompletionException e) {
-        if (!(e.getCause() instanceof TimeoutException)) {
-          throw e;
-        }
+    long committedEndSequence = writer.getCommittedEndSequence();
+    long progressNanos = System.nanoTime();
+    while (!waitForCompletion(future, STALL_CHECK_INTERVAL)) {
+      if (writer.getStartSequence()
+          < Math.min(writer.getCommittedEndSequence(), log.truncationPoint())) {
+        truncateCommittedRecords(writer);
       }
-      if (writer.getCommittedEndSequence() == committedEndSequence) {
+      if (writer.getCommittedEndSequence() > committedEndSequence) {
+        committedEndSequence = writer.getCommittedEndSequence();
+        progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos > settings.commitTimeout().toNanos()) {
         throw new RestoreException(
             "log=%s committed no record within timeoutMillis=%d. %s Then repeat the restore."
                 .formatted(
@@ -232,5 +263,13 @@ final class LogRestorer {
                         .orElse("Check 'cluster health'.")));
       }
     }
+  }
+
+  /** Returns false after {@code timeout}, and throws the failure of {@code future}. */
+  private static boolean waitForCompletion(CompletableFuture<Void> future, Duration timeout) {
+    return future
+        .thenApply(_ -> true)
+        .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
   }
 }

@@ -2,7 +2,6 @@ package io.puffinwal.restore;
 
 import static java.util.stream.Collectors.toMap;
 
-import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
 import java.io.IOException;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -20,12 +18,12 @@ import java.util.function.Function;
  * stopped. Thread-safe.
  *
  * <ol>
- *   <li>It compares the cluster with the source, and changes nothing unless each existing log is a
- *       prefix of the source's.
- *   <li>It marks the cluster as restored, and appends the missing records, including the truncated
- *       ones.
- *   <li>It registers the consumers and commits their cursors.
- *   <li>It truncates the logs. The nodes then hold exactly the records that consumers need.
+ *   <li>It compares every log and consumer of the source with the cluster, and changes nothing
+ *       unless each one that exists can be continued to equal the source's.
+ *   <li>It marks the cluster as restored, and registers the consumers with their flags.
+ *   <li>It appends each log's missing records, including the truncated ones, commits the cursors in
+ *       it, and truncates it. The nodes then hold exactly the records that consumers need.
+ *   <li>It gives the consumers to their owners.
  * </ol>
  *
  * <p>The cluster is the only record of the progress, so repeating a restore continues it after an
@@ -59,29 +57,24 @@ public final class Restorer {
   public void restoreSource(PuffinClientBuilder clientBuilder) {
     List<SourceLog> logs = source.listLogs();
     try (PuffinClient client =
-        clientBuilder
-            .setMaxInFlightAppendsPerLog(MAX_IN_FLIGHT_APPENDS_PER_LOG)
-            .setFirstSequences(indexByName(logs, SourceLog::firstSequence))
-            .setLastSourceEpochs(indexByName(logs, SourceLog::lastEpoch))
-            .setSourceTokenOffsets(indexByName(logs, SourceLog::tokenOffset))
-            .build()) {
-      var consumers = new ConsumerRestorer(client, source);
+            clientBuilder
+                .setMaxInFlightAppendsPerLog(MAX_IN_FLIGHT_APPENDS_PER_LOG)
+                .setFirstSequences(indexByName(logs, SourceLog::firstSequence))
+                .setLastSourceEpochs(indexByName(logs, SourceLog::lastEpoch))
+                .setSourceTokenOffsets(indexByName(logs, SourceLog::tokenOffset))
+                .build();
+        var consumers = new ConsumerRestorer(client, source)) {
       List<LogRestorer> restorers =
-          logs.stream().map(log -> new LogRestorer(client, source, log, settings)).toList();
-      runConcurrently(restorers, restorer -> restorer.verifyTarget(consumers));
+          logs.stream()
+              .map(log -> new LogRestorer(client, source, log, consumers, settings))
+              .toList();
+      long clusterMillis = client.readClusterTime().join().timeMillis();
+      runConcurrently(restorers, restorer -> restorer.verifyTarget(clusterMillis));
       admin.startRestore(
           source.listConsumers().stream().filter(SourceConsumer::isExpired).toList());
-
-      // The writers stay open, because another open could consume an application's next token.
-      Map<SourceLog, LogWriter> untruncatedWriters = new ConcurrentHashMap<>();
-      runConcurrently(
-          restorers,
-          restorer ->
-              restorer.restoreRecords(writer -> untruncatedWriters.put(restorer.getLog(), writer)));
-      consumers.restoreConsumers(admin);
-      runConcurrently(
-          List.copyOf(untruncatedWriters.entrySet()),
-          entry -> entry.getValue().truncateLog(entry.getKey().truncationPoint()).join());
+      consumers.openConsumers(admin);
+      runConcurrently(restorers, LogRestorer::restoreLog);
+      consumers.assignConsumers(admin);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.puffinwal.restore;
 
+import io.puffinwal.client.ConsumerDescription;
+import io.puffinwal.client.ConsumerOptions;
+import java.time.Duration;
 import java.util.Map;
 
 /**
@@ -7,6 +10,8 @@ import java.util.Map;
  *
  * @param principal its owner, or empty if it has none
  * @param isExpired if true, the source has released its records, and it has no cursors
+ * @param includesInternalLogs with {@code isExemptFromCap}, the options that its registration
+ *     stores
  * @param cursorsByLogName the first sequence that it has not committed. In a log without a cursor,
  *     it starts at the first restored record
  */
@@ -15,14 +20,34 @@ public record SourceConsumer(
     String logPrefix,
     String principal,
     boolean isExpired,
+    boolean includesInternalLogs,
+    boolean isExemptFromCap,
     Map<String, Long> cursorsByLogName) {
   /** Copies {@code cursorsByLogName}. */
   public SourceConsumer {
     cursorsByLogName = Map.copyOf(cursorsByLogName);
   }
 
-  boolean followsLog(SourceLog log) {
-    return !isExpired && !log.isDeleted() && log.name().startsWith(logPrefix);
+  /** Creates a consumer without flags. */
+  public SourceConsumer(
+      String name,
+      String logPrefix,
+      String principal,
+      boolean isExpired,
+      Map<String, Long> cursorsByLogName) {
+    this(name, logPrefix, principal, isExpired, false, false, cursorsByLogName);
+  }
+
+  boolean holdsLog(SourceLog log) {
+    return !log.isDeleted()
+        && new ConsumerDescription(
+                0, name, logPrefix, principal, isExpired, includesInternalLogs, isExemptFromCap)
+            .holdsLog(log.name());
+  }
+
+  /** Returns the options of an open that gives a registration the flags of this one. */
+  ConsumerOptions getOptions() {
+    return new ConsumerOptions(Duration.ZERO, false, includesInternalLogs, isExemptFromCap);
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerDescription;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogRange;
@@ -30,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class RestorerTest {
@@ -195,6 +195,60 @@ class RestorerTest {
   }
 
   @Test
+  void changesNothingIfAnExpiredConsumerIsRegistered() {
+    client.openConsumer("expired", "ledger/").join().close();
+    var expired = new SourceConsumer("expired", "ledger/", "", true, Map.of());
+
+    assertThatThrownBy(() -> restore(List.of(HELD_LOG), expired))
+        .hasMessageContaining("consumer=expired exists with isExpired=false");
+
+    assertThat(expiredConsumers).isNull();
+  }
+
+  @Test
+  void changesNothingIfALogWasDeletedAtAnotherSequence() {
+    LogWriter writer = client.openWriter("ledger/used").join();
+    writer.appendRecord(createPayload(0)).join();
+    writer.deleteLog().join();
+
+    assertThatThrownBy(() -> restore(List.of(HELD_LOG, createLog("ledger/used", 0, 0, 2))))
+        .hasMessageContainingAll("log=ledger/used was deleted earlier", "sequence=1");
+
+    assertThat(client.listLogs("").join()).isEmpty();
+    assertThat(expiredConsumers).isNull();
+  }
+
+  /** A restore to an earlier time leaves a later log as deleted at sequence 0. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesALogThatWasCreatedAndEmptiedAfterAnEarlierRestore(boolean isDeleted) {
+    restore(List.of(new SourceLog("ledger/later", 0, 0, 0, true, 1, 0, 0)));
+    expiredConsumers = null;
+    var laterLog = new SourceLog("ledger/later", 20, 20, 20, isDeleted, 1, 0, 0);
+
+    assertThatThrownBy(() -> restore(List.of(HELD_LOG, laterLog)))
+        .hasMessageContainingAll("sequence=0", "Nothing was changed");
+
+    assertThat(expiredConsumers).isNull();
+  }
+
+  @Test
+  void registersFlagsBeforeItTruncatesAnInternalLog() {
+    SourceLog log = createLog("_snapshots/group/ledger/1", 10, 16, 20);
+    var archive = new SourceConsumer("archive", "", "", false, true, true, Map.of(log.name(), 12L));
+    var ordinary = new SourceConsumer("ordinary", "", "", false, Map.of());
+
+    restore(List.of(log), archive, ordinary);
+    restore(List.of(log), archive, ordinary);
+
+    assertThat(client.describeConsumers().join())
+        .extracting(ConsumerDescription::includesInternalLogs, ConsumerDescription::isExemptFromCap)
+        .containsExactly(tuple(true, true), tuple(false, false));
+    assertThat(client.listLogCursors(log.name()).join())
+        .containsExactly(new ConsumerCursor("archive", log.name(), 12, 16, 20));
+  }
+
+  @Test
   void refusesAConsumerWhoseRecordsAnEarlierRestoreHasOmitted() {
     restore(List.of(createLog(HELD_LOG.name(), 16, 16, 20)));
 
@@ -259,9 +313,6 @@ class RestorerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "KI-351: the check before the restore uses the local clock",
-      withExceptions = AssertionError.class)
   void refusesAFutureRecordBeforeAnyChangeAlthoughTheLocalClockIsAheadOfTheCluster() {
     long nowMillis = System.currentTimeMillis();
     SourceLog log = new SourceLog("ledger/future", 0, 0, 4, false, 1, 0, nowMillis);
@@ -281,10 +332,13 @@ class RestorerTest {
                         .thenApply(writer -> limitImportTime(writer, clusterMillis))
                     : method.invoke(client, arguments));
     RestoreSource source = createSource(List.of(log));
-    var restorer =
-        new LogRestorer(proxyClient, source, log, new RestoreSettings(TIMEOUT, capsTimestamps));
-    restorer.verifyTarget(new ConsumerRestorer(proxyClient, source));
-    restorer.restoreRecords(_ -> {});
+    try (var consumers = new ConsumerRestorer(proxyClient, source)) {
+      var restorer =
+          new LogRestorer(
+              proxyClient, source, log, consumers, new RestoreSettings(TIMEOUT, capsTimestamps));
+      restorer.verifyTarget(clusterMillis);
+      restorer.restoreLog();
+    }
   }
 
   /** Returns a writer that refuses imports as in a cluster whose time is {@code clusterMillis}. */

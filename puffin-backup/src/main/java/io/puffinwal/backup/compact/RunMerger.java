@@ -118,7 +118,7 @@ final class RunMerger {
   private static long findNeededSequence(
       String logName, LogVersion version, List<StoredConsumer> consumers) {
     return consumers.stream()
-        .filter(consumer -> consumer.holdsLog(logName) && !version.isDeleted())
+        .filter(consumer -> consumer.holdsVersion(logName, version) && !version.isDeleted())
         .mapToLong(consumer -> version.cursors().getOrDefault(consumer.id(), 0L))
         .reduce(version.truncationPoint(), Math::min);
   }

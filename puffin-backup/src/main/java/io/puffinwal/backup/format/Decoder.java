@@ -29,8 +29,12 @@ final class Decoder {
     return buffer.getLong();
   }
 
+  byte readByte() {
+    return buffer.get();
+  }
+
   boolean readBoolean() {
-    return buffer.get() != 0;
+    return readByte() != 0;
   }
 
   UUID readUuid() {

@@ -22,9 +22,13 @@ final class Encoder {
     return this;
   }
 
-  Encoder writeBoolean(boolean value) {
-    reserveBytes(1).put((byte) (value ? 1 : 0));
+  Encoder writeByte(int value) {
+    reserveBytes(1).put((byte) value);
     return this;
+  }
+
+  Encoder writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
   }
 
   Encoder writeUuid(UUID value) {

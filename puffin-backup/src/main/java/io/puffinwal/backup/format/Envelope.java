@@ -20,6 +20,10 @@ import java.util.function.Function;
 final class Envelope {
   private static final int MAGIC = 0x50554642;
   private static final int FORMAT_VERSION = 1;
+
+  /** That of a run in which a consumer has a flag, which release 0.4.0 would read as an expiry. */
+  private static final int FORMAT_VERSION_WITH_FLAGS = 2;
+
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
   private static final int MAX_CONTENT_BYTES = 1 << 30;
 
@@ -29,12 +33,16 @@ final class Envelope {
   private Envelope() {}
 
   static byte[] encodeObject(Encoder content, Encoder data) {
+    return encodeObject(content, data, /* hasConsumerFlags= */ false);
+  }
+
+  static byte[] encodeObject(Encoder content, Encoder data, boolean hasConsumerFlags) {
     byte[] compressed = Zstd.compress(content.toByteArray(), 1);
     ByteBuffer object =
         ByteBuffer.allocate(
                 HEADER_BYTES + compressed.length + Sha256.SIZE_BYTES + data.getSizeBytes())
             .putInt(MAGIC)
-            .putInt(FORMAT_VERSION)
+            .putInt(hasConsumerFlags ? FORMAT_VERSION_WITH_FLAGS : FORMAT_VERSION)
             .putInt(compressed.length)
             .put(compressed);
     object.put(computeChecksum(object.array(), object.position()));
@@ -69,10 +77,10 @@ final class Envelope {
             Arrays.copyOfRange(bytes, checksumOffset, dataOffset))) {
       throw new DamagedObjectException(key, "does not match its checksum");
     }
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion != FORMAT_VERSION && formatVersion != FORMAT_VERSION_WITH_FLAGS) {
       throw new IOException(
           "A later release has written this backup: key=%s formatVersion=%d supportedVersion=%d"
-              .formatted(key, formatVersion, FORMAT_VERSION));
+              .formatted(key, formatVersion, FORMAT_VERSION_WITH_FLAGS));
     }
     try {
       byte[] frame = Arrays.copyOfRange(bytes, HEADER_BYTES, checksumOffset);

@@ -80,9 +80,15 @@ public final class RunWriter implements AutoCloseable {
   /** Stores the run's own object, which makes the run visible. Returns false if it exists. */
   public boolean publishRun(String previousHash, List<UploadSummary> uploads) throws IOException {
     var manifest = new Manifest(shard, id, previousHash, uploads, logs, attemptId, partCount, 0);
+    boolean hasConsumerFlags =
+        uploads.stream()
+            .flatMap(upload -> upload.consumers().stream())
+            .anyMatch(StoredConsumer::hasFlags);
     return shard
         .store()
-        .createObject(shard.getKey(id), Envelope.encodeObject(manifest.encodeContent(), part));
+        .createObject(
+            shard.getKey(id),
+            Envelope.encodeObject(manifest.encodeContent(), part, hasConsumerFlags));
   }
 
   @Override

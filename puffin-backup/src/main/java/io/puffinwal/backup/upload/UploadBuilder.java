@@ -178,12 +178,7 @@ final class UploadBuilder {
             .map(
                 consumer ->
                     new StoredConsumer(
-                        consumer.id(),
-                        consumer.name(),
-                        consumer.logPrefix(),
-                        consumer.principal(),
-                        consumer.isExpired(),
-                        absenceById.getOrDefault(consumer.id(), previousMillis)))
+                        consumer, absenceById.getOrDefault(consumer.id(), previousMillis)))
             .toList();
     return true;
   }

@@ -7,6 +7,7 @@ import io.puffinwal.restore.SourceConsumer;
 import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the administrative requests of a restore to the cluster of a command's flags. */
@@ -23,6 +24,10 @@ public final class ClusterRestoreAdmin implements RestoreAdmin, AutoCloseable {
             .getTlsFiles()
             .map(files -> TlsMaterial.getPrincipal(TlsMaterial.load(files).getCertificate()))
             .orElse(null);
+  }
+
+  public UUID getClusterId() {
+    return connection.getAdmin().getClusterState().clusterId();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.puffinwal.cli.export;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.puffinwal.cli.export.ExportLine.ConsumerLine;
 import io.puffinwal.cli.export.ExportLine.CursorLine;
@@ -10,6 +11,7 @@ import io.puffinwal.cli.export.ExportLine.RecordLine;
 import io.puffinwal.cli.export.ExportLine.Trailer;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.protocol.ConsumerName;
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.restore.RestoreSource;
 import io.puffinwal.restore.SourceConsumer;
 import io.puffinwal.restore.SourceLog;
@@ -18,9 +20,11 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The logs and consumers of an export that has been read and checked to its end. Thread-safe. */
@@ -43,6 +47,10 @@ public final class ExportFile implements RestoreSource, AutoCloseable {
   private final Map<String, SpooledLog> logsByName = new LinkedHashMap<>();
   private final Map<String, ConsumerLine> consumersByName = new LinkedHashMap<>();
   private final Map<String, Map<String, Long>> cursorsByConsumerName = new HashMap<>();
+
+  /** The consumers with a cursor in an internal log, selected or not. */
+  private final Set<String> internalLogConsumerNames = new HashSet<>();
+
   private final List<String> firstProblems = new ArrayList<>();
   private @Nullable Header header;
   private @Nullable SpooledLog currentLog;
@@ -133,11 +141,16 @@ public final class ExportFile implements RestoreSource, AutoCloseable {
     var _ = ConsumerName.of(consumer.name(), consumer.logPrefix());
     if (arePrefixesOverlapping(consumer.logPrefix(), options.logPrefix)
         && consumersByName.put(consumer.name(), consumer) != null) {
-      throw new IllegalArgumentException("consumer=%s is listed twice".formatted(consumer.name()));
+      throw new IllegalArgumentException(
+          "consumer=%s is listed twice, as after a fork that registered it with two prefixes. Rename one in this line and in its cursors, remove the trailer, and pass --accept-unverified"
+              .formatted(consumer.name()));
     }
   }
 
   private void addCursor(CursorLine cursor) {
+    if (LogName.of(cursor.log()).isInternal()) {
+      internalLogConsumerNames.add(cursor.consumer());
+    }
     if (cursor.log().startsWith(options.logPrefix)) {
       if (!consumersByName.containsKey(cursor.consumer())) {
         throw new IllegalArgumentException(
@@ -216,8 +229,27 @@ public final class ExportFile implements RestoreSource, AutoCloseable {
                     consumer.logPrefix(),
                     consumer.principal(),
                     consumer.expired(),
+                    includesInternalLogs(consumer),
+                    Boolean.TRUE.equals(consumer.exemptFromCap()),
                     cursorsByConsumerName.getOrDefault(consumer.name(), Map.of())))
         .toList();
+  }
+
+  /** Returns the unexpired consumers whose flags the file does not state, as in version 0.4.0. */
+  public List<String> listConsumersWithUnknownFlags() {
+    return consumersByName.values().stream()
+        .filter(consumer -> !consumer.expired() && consumer.exemptFromCap() == null)
+        .map(ConsumerLine::name)
+        .toList();
+  }
+
+  /**
+   * An export has cursors only in the logs that a consumer holds, so they prove an unstated flag.
+   */
+  private boolean includesInternalLogs(ConsumerLine consumer) {
+    return requireNonNullElse(
+        consumer.includesInternalLogs(),
+        consumer.logPrefix().isEmpty() && internalLogConsumerNames.contains(consumer.name()));
   }
 
   @Override

@@ -34,10 +34,24 @@ public sealed interface ExportLine {
       @JsonSetter(nulls = Nulls.SET) @Nullable String lastRecordTime)
       implements ExportLine {
     public static final int FORMAT_VERSION = 1;
+
+    /** That of an export in which a consumer has a flag, which release 0.4.0 would ignore. */
+    public static final int FORMAT_VERSION_WITH_FLAGS = 2;
   }
 
-  /** A registration. {@code principal} is its owner, or empty. */
-  record ConsumerLine(String name, String logPrefix, String principal, boolean expired)
+  /**
+   * A registration.
+   *
+   * @param principal its owner, or empty
+   * @param includesInternalLogs like {@code exemptFromCap}, absent in an export of version 0.4.0
+   */
+  record ConsumerLine(
+      String name,
+      String logPrefix,
+      String principal,
+      boolean expired,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean includesInternalLogs,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean exemptFromCap)
       implements ExportLine {}
 
   /** The first {@code sequence} of {@code log} that {@code consumer} has not committed. */

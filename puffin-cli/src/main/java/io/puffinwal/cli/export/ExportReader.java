@@ -7,12 +7,31 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.puffinwal.cli.export.ExportLine.Header;
 import io.puffinwal.cli.export.ExportLine.Trailer;
 import io.puffinwal.console.CommandException;
+import java.io.CharConversionException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the lines of an export, and compares them with its trailer. Not thread-safe. */
 final class ExportReader {
+  /** Records whether the parser has needed more bytes than the input has. */
+  private static final class EndDetector extends FilterInputStream {
+    boolean isAtEnd;
+
+    EndDetector(InputStream input) {
+      super(input);
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      int byteCount = super.read(buffer, offset, length);
+      isAtEnd = byteCount < 0;
+      return byteCount;
+    }
+  }
+
+  private final EndDetector input;
   private final JsonParser parser;
   private final String inputName;
   private final ExportDigest digest = new ExportDigest();
@@ -24,14 +43,18 @@ final class ExportReader {
 
   /** {@code inputName} appears in errors. */
   ExportReader(InputStream input, String inputName) throws IOException {
-    parser = ExportJson.MAPPER.createParser(input);
+    this.input = new EndDetector(input);
+    parser = ExportJson.MAPPER.createParser(this.input);
     this.inputName = inputName;
   }
 
-  /** Returns the next line other than the trailer, or null at the end of the input. */
+  /**
+   * Returns the next line other than the trailer, or null at the end of the input. It omits a line
+   * inside which the input ends; such an input has no trailer.
+   */
   @Nullable ExportLine readLine() throws IOException {
     try {
-      JsonNode object = parseObject();
+      JsonNode object = startObject() ? parseObject() : null;
       if (object == null && !hasLine) {
         throw new CommandException(
             inputName + " is empty. Even the export of a cluster without logs has two lines.");
@@ -64,8 +87,8 @@ final class ExportReader {
         "line %d of %s is invalid: %s.".formatted(lineNumber, inputName, reason));
   }
 
-  /** Accepts any sequence of objects and arrays of objects. Returns null at the end. */
-  private @Nullable JsonNode parseObject() throws IOException {
+  /** Accepts any sequence of objects and arrays of objects. Returns false at the end. */
+  private boolean startObject() throws IOException {
     JsonToken token;
     try {
       do {
@@ -77,17 +100,30 @@ final class ExportReader {
     if (token != null && token != JsonToken.START_OBJECT) {
       throw createLineFailure("expected a JSON object, but found " + token);
     }
-    return token == null ? null : parser.readValueAsTree();
+    return token != null;
+  }
+
+  /** Returns null if the input ends inside the object, and an earlier one was complete. */
+  private @Nullable JsonNode parseObject() throws IOException {
+    try {
+      return parser.readValueAsTree();
+    } catch (JacksonException | CharConversionException e) {
+      if (input.isAtEnd && hasLine) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   private void verifyHeader(Header header) {
     if (hasLine) {
       throw createLineFailure("a header must be the first line. Import each export separately");
     }
-    if (header.formatVersion() != Header.FORMAT_VERSION) {
+    if (header.formatVersion() < Header.FORMAT_VERSION
+        || header.formatVersion() > Header.FORMAT_VERSION_WITH_FLAGS) {
       throw createLineFailure(
           "formatVersion=%d, but supportedVersion=%d. Import it with the release that exported it"
-              .formatted(header.formatVersion(), Header.FORMAT_VERSION));
+              .formatted(header.formatVersion(), Header.FORMAT_VERSION_WITH_FLAGS));
     }
   }
 
@@ -103,7 +139,7 @@ final class ExportReader {
                   actual.sha256(),
                   trailer.sha256()));
     }
-    if (parseObject() != null) {
+    if (startObject()) {
       throw createLineFailure("it follows the trailer. Import each export separately");
     }
     isVerified = true;

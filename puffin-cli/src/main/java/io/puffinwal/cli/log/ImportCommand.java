@@ -4,6 +4,7 @@ import io.puffinwal.cli.admin.ClusterRestoreAdmin;
 import io.puffinwal.cli.export.ExportFile;
 import io.puffinwal.cli.export.ExportLine;
 import io.puffinwal.console.ClientOptions;
+import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.restore.RestoreSettings;
 import io.puffinwal.restore.Restorer;
@@ -85,6 +86,8 @@ final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (ExportFile file = readExport();
         var admin = new ClusterRestoreAdmin(clientOptions)) {
+      verifyOtherCluster(file, admin);
+      warnOfUnknownFlags(file);
       new Restorer(file, admin, new RestoreSettings(clientOptions.getTimeout(), capsTimestamps))
           .restoreSource(clientOptions.createClientBuilder());
       Result result = computeResult(file);
@@ -105,6 +108,24 @@ final class ImportCommand implements Callable<Integer> {
           input,
           isStdin ? "stdin" : fileName,
           new ExportFile.Options(prefix, acceptsUnverified, acceptsIncomplete, tempDirectory));
+    }
+  }
+
+  private static void verifyOtherCluster(ExportFile file, ClusterRestoreAdmin admin) {
+    ExportLine.Header header = file.findHeader();
+    if (header != null && admin.getClusterId().equals(header.clusterId())) {
+      throw new CommandException(
+          "the cluster is the source of this export, and an import would fence its writers: clusterId=%s. Nothing was changed. Import into another cluster."
+              .formatted(header.clusterId()));
+    }
+  }
+
+  private static void warnOfUnknownFlags(ExportFile file) {
+    List<String> names = file.listConsumersWithUnknownFlags();
+    if (!names.isEmpty()) {
+      System.err.printf(
+          "warning: an export of version 0.4.0 does not state the options of consumers=%s. They get no cap exemption, and internal logs only if they have a cursor in one. To keep an option, export with this release, or open the consumer with it before the import.%n",
+          names);
     }
   }
 

@@ -39,14 +39,18 @@ final class StoreExporter {
           "the directories hold different histories of the cluster, so nothing was exported. Export each group separately: "
               + histories);
     }
-    output.accept(createHeader(stores, logPrefix));
     var consumers = new ConsumerExporter(sources.getConsumers(), output);
+    output.accept(createHeader(consumers.computeFormatVersion(logPrefix), stores, logPrefix));
     consumers.exportRegistrations(logPrefix);
     List<String> problems = new ArrayList<>(sources.listCoverageProblems());
     if (!sources.getConsumers().isMigrated()
         && streamReplicas(stores).anyMatch(replica -> replica.getId().name().isRegister())) {
       problems.add(
           "The consumers of version 0.2 are not exported. Upgrade the cluster first, or register them before the import");
+    }
+    if (sources.getConsumers().hasUnmigratedCursors()) {
+      problems.add(
+          "The cursors that consumers stored under version 0.2 are not exported. Upgrade the cluster first, or those consumers receive all exported records again");
     }
     problems.addAll(
         new RecordExporter(stores, sources::isSource, logPrefix, consumers, output)
@@ -55,14 +59,15 @@ final class StoreExporter {
     return problems;
   }
 
-  private static Header createHeader(List<OfflineStore> stores, String logPrefix) {
+  private static Header createHeader(
+      int formatVersion, List<OfflineStore> stores, String logPrefix) {
     long lastTimestampMillis =
         streamReplicas(stores)
             .mapToLong(replica -> replica.getState().maxTimestampMillis())
             .max()
             .orElse(0);
     return new Header(
-        Header.FORMAT_VERSION,
+        formatVersion,
         stores.getFirst().getClusterId(),
         logPrefix,
         stores.stream().map(OfflineStore::getNodeId).toList(),

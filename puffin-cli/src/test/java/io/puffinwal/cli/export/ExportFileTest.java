@@ -125,7 +125,7 @@ class ExportFileTest {
     assertRefused(" \n", "is empty");
     assertRefused(EXPORT + EXPORT, "line 8 of input is invalid: it follows the trailer");
     assertRefused(LINES.getFirst() + EXPORT, "a header must be the first line");
-    assertRefused(EXPORT.replace("Version\":1", "Version\":2"), "formatVersion=2");
+    assertRefused(EXPORT.replace("Version\":1", "Version\":3"), "formatVersion=3");
   }
 
   @Test
@@ -140,6 +140,46 @@ class ExportFileTest {
 
     assertThat(readLogs(cutExport)).containsExactly(HELD_LOG);
     assertThat(readLogs(earlierExport)).containsExactly(HELD_LOG);
+  }
+
+  @Test
+  void omitsTheLineInsideWhichAnUnverifiedFileEnds() throws IOException {
+    acceptsUnverified = true;
+    byte[] content = EXPORT.getBytes(UTF_8);
+    int startLength = String.join("\n", LINES.subList(0, 5)).length();
+    int endLength = startLength + LINES.get(5).getBytes(UTF_8).length;
+
+    for (int length = startLength; length <= endLength; length++) {
+      try (ExportFile file = readExport(Arrays.copyOf(content, length))) {
+        assertThat(file.listLogs()).as("length=%d", length).containsExactly(HELD_LOG);
+      }
+    }
+    assertRefused(EXPORT.replace("\"sequence\":5", "\"sequence\"5"), "line 4 of input is invalid");
+  }
+
+  @Test
+  void readsStatedFlagsAndInfersAnUnstatedOneFromACursor() throws IOException {
+    logPrefix = "held";
+    String export =
+        writeExport(
+            Stream.of(
+                    LINES.getFirst().replace("Version\":1", "Version\":2"),
+                    "{'consumer':{'name':'stated','logPrefix':'','principal':'','includesInternalLogs':true,'exemptFromCap':true}}",
+                    "{'consumer':{'name':'inferred','logPrefix':'','principal':''}}",
+                    "{'consumer':{'name':'ordinary','logPrefix':'','principal':''}}",
+                    "{'cursor':{'consumer':'inferred','log':'_snapshots/group/held','sequence':1}}",
+                    LINES.get(2))
+                .map(line -> line.replace('\'', '"'))
+                .toList());
+
+    try (ExportFile file = readExport(export.getBytes(UTF_8))) {
+      assertThat(file.listConsumers())
+          .containsExactly(
+              new SourceConsumer("stated", "", "", false, true, true, Map.of()),
+              new SourceConsumer("inferred", "", "", false, true, false, Map.of()),
+              new SourceConsumer("ordinary", "", "", false, Map.of()));
+      assertThat(file.listConsumersWithUnknownFlags()).containsExactly("inferred", "ordinary");
+    }
   }
 
   @Test

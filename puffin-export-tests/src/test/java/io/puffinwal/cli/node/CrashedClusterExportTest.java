@@ -108,7 +108,7 @@ class CrashedClusterExportTest {
     assertThat(export.problems).isEmpty();
     assertThat(export.listRecords()).map(RecordLine::truncated).containsExactly(true, true, false);
     assertThat(export.listLines(ConsumerLine.class))
-        .containsExactly(new ConsumerLine("feed", "log", "", false));
+        .containsExactly(new ConsumerLine("feed", "log", "", false, false, false));
   }
 
   @Test

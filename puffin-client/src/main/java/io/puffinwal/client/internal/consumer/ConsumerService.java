@@ -119,7 +119,9 @@ public final class ConsumerService {
                 consumer.name().name(),
                 consumer.name().logPrefix(),
                 consumer.principal(),
-                consumer.isExpired()),
+                consumer.isExpired(),
+                consumer.flags().includesInternalLogs(),
+                consumer.flags().isExemptFromCap()),
         future);
   }
 

@@ -678,7 +678,10 @@ public final class ReadService {
         LogQuery.Goal.RANGE.withArchives(isArchiveRequired),
         view -> {
           if (view.isDeleted()) {
-            scope.fail(new LogNotFoundException(name.toString()));
+            boolean isCreated = view.entry().epoch() != MetadataEntry.NONE.epoch();
+            scope.fail(
+                new LogNotFoundException(
+                    name.toString(), isCreated ? view.entry().truncationPoint() : null));
           } else {
             scope.end();
             onView.accept(view);
