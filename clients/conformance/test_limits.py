@@ -11,7 +11,10 @@ from processes import PUFFIN, TIMEOUT_SECONDS, Cluster, Gateway, find_free_addre
 
 import puffinwal
 
-RULES = """quotas: [{logPrefix: analytics/, maxSpaceShare: 2%}, {logPrefix: reports/, maxSpaceShare: 2%}]
+RULES = """quotas:
+  - {logPrefix: analytics/, maxSpaceShare: 2%}
+  - {logPrefix: archive/, maxSpaceShare: 2%}
+  - {logPrefix: reports/, maxSpaceShare: 2%}
 access:
   - {principal: fraud, right: write, logPrefix: fraud/}
 """
@@ -48,7 +51,10 @@ def small_cluster(tmp_path_factory):
 
 @pytest.fixture
 def small_client(small_cluster):
-    with Gateway(small_cluster, find_free_address()) as gateway, puffinwal.Client(gateway.address) as client:
+    with (
+        Gateway(small_cluster, find_free_address(), "--allow-local-callers") as gateway,
+        puffinwal.Client(gateway.address) as client,
+    ):
         yield client
 
 
@@ -97,10 +103,27 @@ def test_paused_caller_cannot_exhaust_the_memory(cluster, log_name, monkeypatch,
 def test_caller_has_the_rights_of_the_gateway(small_cluster, log_name):
     certificate = small_cluster.directory / "tls/fraud.pem"
     flags = ["--tls-certificate", certificate, "--tls-key", certificate]
-    with Gateway(small_cluster, find_free_address(), *flags) as gateway, puffinwal.Client(gateway.address) as client:
+    with (
+        Gateway(small_cluster, find_free_address(), *flags, "--allow-local-callers") as gateway,
+        puffinwal.Client(gateway.address) as client,
+    ):
         assert client.open_writer("fraud/" + log_name).append_record(b"first") == 0
         with pytest.raises(puffinwal.RequestRefusedError):
             client.open_writer(log_name)
+
+
+def test_gateway_with_a_certificate_serves_a_unix_socket_and_no_anonymous_tcp(
+    small_cluster, tmp_path_factory, log_name
+):
+    with (
+        Gateway(small_cluster, find_free_address()) as gateway,
+        puffinwal.Client(gateway.address) as client,
+        pytest.raises(puffinwal.RequestRefusedError, match="unix:PATH"),
+    ):
+        client.open_writer(log_name)
+    path = tmp_path_factory.mktemp("unix") / "socket"
+    with Gateway(small_cluster, f"unix:{path}") as gateway, puffinwal.Client(gateway.address) as client:
+        assert client.open_writer(log_name).epoch == 1
 
 
 def test_quota_refuses_only_its_own_logs(small_client, log_name):
@@ -121,6 +144,13 @@ def test_caller_with_a_full_window_learns_of_a_quota(small_cluster, small_client
             writer.submit_record(bytes(1 << 20))
         time.sleep(1)  # The length of the fault, in which the gateway submits the records.
     assert wait_until(lambda: find_storage_error(writer)).log_prefix == "reports/"
+
+
+def test_log_at_its_quota_can_be_deleted(small_client, log_name):
+    writer = small_client.open_writer("archive/" + log_name)
+    wait_until(lambda: find_storage_error(writer))
+    writer.delete_log()
+    assert small_client.list_logs("archive/") == []
 
 
 def test_full_storage_refuses_appends_until_a_truncation(small_client, log_name):

@@ -1,6 +1,9 @@
 """Who can connect to a gateway."""
 
+import socket
+import ssl
 import subprocess
+from contextlib import suppress
 
 import pytest
 from processes import PUFFIN, TIMEOUT_SECONDS, Gateway, find_free_address, run_puffin, wait_until
@@ -57,3 +60,95 @@ def test_mutual_tls_admits_only_listed_callers(cluster, tmp_path, log_name):
     command = [PUFFIN, "gateway", "start", "--endpoints", cluster.endpoints, "--listen", gateway.address, *flags]
     result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     assert (result.returncode, "--allow-caller is required" in result.stderr) == (2, True)
+
+
+def issue_caller_files(directory):
+    for flags in [["gateway", "--host", "127.0.0.1"], ["fraud"]]:
+        run_puffin("certificate", "issue", "--directory", directory, "--principal", *flags)
+    return directory / "fraud.pem"
+
+
+def connect_with_tls(address, context, session=None):
+    host, port = address.split(":")
+    return context.wrap_socket(socket.create_connection((host, port), TIMEOUT_SECONDS), session=session)
+
+
+def create_tls_context(certificate, authority_file):
+    context = ssl.create_default_context(cafile=authority_file)
+    context.check_hostname = False
+    context.load_cert_chain(certificate)
+    context.set_alpn_protocols(["h2"])
+    return context
+
+
+def call_health(connection):
+    """Returns what the gateway answers to a call of its health service, up to the call's end."""
+
+    def encode_frame(kind, flags, stream_id, payload):
+        return len(payload).to_bytes(3) + bytes([kind, flags]) + stream_id.to_bytes(4) + payload
+
+    headers = {
+        ":method": "POST",
+        ":scheme": "https",
+        ":path": "/grpc.health.v1.Health/Check",
+        ":authority": "gateway",
+        "content-type": "application/grpc",
+        "te": "trailers",
+    }
+    block = b"".join(bytes([0, len(k)]) + k.encode() + bytes([len(v)]) + v.encode() for k, v in headers.items())
+    frames = encode_frame(4, 0, 0, b"") + encode_frame(1, 4, 1, block) + encode_frame(0, 1, 1, bytes(5))
+    connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frames)
+    response = b""
+    with suppress(ssl.SSLError, ConnectionError), connection.makefile("rb") as reader:
+        while header := reader.read(9):
+            payload = reader.read(int.from_bytes(header[:3]))
+            if header[3] == 0:
+                response += payload
+            if header[3] == 1 and header[4] & 1:
+                break
+    return response
+
+
+def test_removed_authority_ends_connections_and_sessions_and_renewed_files_are_used(cluster, tmp_path, log_name):
+    old_file, new_file = issue_caller_files(tmp_path / "old"), issue_caller_files(tmp_path / "new")
+    server_file, server_authority = tmp_path / "new/gateway.pem", tmp_path / "new/ca.crt"
+    trusted_file, renewed_file = tmp_path / "trusted.crt", tmp_path / "renewed.pem"
+    trusted_file.write_bytes(server_authority.read_bytes() + (tmp_path / "old/ca.crt").read_bytes())
+    renewed_file.write_bytes(old_file.read_bytes())
+    flags = ["--listen-certificate", server_file, "--listen-key", server_file, "--listen-ca", trusted_file]
+    tls_files = puffinwal.TlsFiles(renewed_file, renewed_file, server_authority)
+    with (
+        Gateway(cluster, find_free_address(), *flags, "--allow-caller", "fraud") as gateway,
+        puffinwal.Client(gateway.address, tls_files=tls_files) as client,
+    ):
+        context = create_tls_context(old_file, server_authority)
+        with connect_with_tls(gateway.address, context) as connection:
+            assert call_health(connection)
+            session = connection.session
+        old_writer = client.open_writer(log_name + "-old")
+        renewed_file.write_bytes(new_file.read_bytes()[:-200])
+        assert client.open_writer(log_name + "-incomplete").append_record(b"first") == 0
+        renewed_file.write_bytes(new_file.read_bytes())
+        new_writer = client.open_writer(log_name + "-new")
+
+        trusted_file.write_bytes(server_authority.read_bytes())
+
+        assert "no longer trusted" in str(old_writer.termination.result(TIMEOUT_SECONDS))
+        assert new_writer.append_record(b"first") == 0
+        with connect_with_tls(gateway.address, context, session) as connection:
+            assert not call_health(connection)
+
+        context = create_tls_context(new_file, server_authority)
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        with pytest.raises((ssl.SSLError, ConnectionError)):
+            connect_with_tls(gateway.address, context)
+
+
+def test_debug_log_has_no_payload(cluster, log_name, monkeypatch):
+    payload = b"card=4929731605824470"
+    monkeypatch.setenv("PUFFIN_JAVA_OPTS", "-Dorg.slf4j.simpleLogger.defaultLogLevel=debug")
+    with Gateway(cluster, find_free_address()) as gateway, puffinwal.Client(gateway.address) as client:
+        client.open_writer(log_name).append_record(payload)
+        assert next(client.open_reader(log_name).replay_records(0))[0].payload == payload
+    assert " DEBUG " in gateway.read_log()
+    assert payload.hex() not in gateway.read_log().lower()

@@ -10,6 +10,8 @@ const definition = protoLoader.loadSync(fileURLToPath(new URL("gateway.proto", i
   defaults: true,
 });
 const RECORD_OVERHEAD_BYTES = 128;
+const MAX_BATCH_RECORD_COUNT = 1000;
+const MAX_BATCH_BYTES = 2 << 20;
 
 export function connectGateway(address) {
   const { Gateway } = grpc.loadPackageDefinition(definition).puffinwal.v1;
@@ -23,14 +25,32 @@ export function createError(failure) {
 
 /** Converts the error of a failed call. */
 export function decodeStatus(status) {
-  const [trailer] = status.metadata.get("puffin-failure-bin");
+  const [trailer] = status.metadata?.get("puffin-failure-bin") ?? [];
   const Failure = definition["puffinwal.v1.Failure"];
-  return createError(trailer ? Failure.deserialize(trailer) : { code: "UNAVAILABLE", message: status.details });
+  return createError(trailer ? Failure.deserialize(trailer) : { code: "UNAVAILABLE", message: status.details ?? status.message });
+}
+
+/** Returns copies, because gRPC serializes a request after the call that sends it has returned. */
+function copyPayloads(payloads) {
+  // Array.from makes the holes of a sparse array undefined.
+  const copies = Array.from(payloads, (payload) => {
+    if (payload instanceof Uint8Array) return Buffer.from(payload);
+    throw new TypeError(`A payload must be a Buffer or a Uint8Array: type=${typeof payload}`);
+  });
+  const payloadBytes = copies.reduce((sum, payload) => sum + payload.length, 0);
+  if (copies.length < 1 || copies.length > MAX_BATCH_RECORD_COUNT || payloadBytes > MAX_BATCH_BYTES) {
+    const limits = `1 to ${MAX_BATCH_RECORD_COUNT} records and at most ${MAX_BATCH_BYTES} bytes`;
+    const message = `An append needs ${limits}: recordCount=${copies.length} payloadBytes=${payloadBytes}`;
+    throw createError({ code: "INVALID_ARGUMENT", message });
+  }
+  return copies;
 }
 
 /** A Write or Consume call, whose requests are answered by id. */
 export class RequestStream {
   endCause = null;
+  /** Why no further request is accepted. The outcomes of earlier ones may still arrive. */
+  refusalCause = null;
   #call;
   #lastRequestId = 0;
   #pendingReplies = new Map();
@@ -45,10 +65,11 @@ export class RequestStream {
   /** Resolves to `decode(reply)`, which runs before any later response is handled. */
   runRequest(request, decode = (reply) => reply) {
     return new Promise((resolve, reject) => {
-      if (this.endCause) throw this.endCause;
+      if (this.refusalCause) throw this.refusalCause;
+      const copy = structuredClone(request);
       const requestId = String(++this.#lastRequestId);
       this.#pendingReplies.set(requestId, { resolve, reject, decode });
-      this.sendRequest({ ...request, requestId });
+      this.sendRequest({ ...copy, requestId });
     });
   }
 
@@ -57,6 +78,7 @@ export class RequestStream {
   }
 
   close() {
+    this.refusalCause ??= createError({ code: "CLOSED", message: "The stream is closed" });
     this.#call.end();
   }
 
@@ -69,6 +91,7 @@ export class RequestStream {
 
   handleEnd(cause) {
     this.endCause ??= cause;
+    this.refusalCause ??= cause;
     for (const { reject } of this.#pendingReplies.values()) reject(this.endCause);
     this.#pendingReplies.clear();
   }
@@ -123,12 +146,15 @@ class Writer {
 
   /**
    * Resolves to `{ sequence, outcome, cause }`, where `outcome` is COMMITTED, REJECTED or UNKNOWN.
-   * Throws QUEUE_FULL, and uses no sequence, if the batch does not fit in the writer's window.
+   * Throws, and uses no sequence, if the batch is invalid or does not fit in the writer's window (QUEUE_FULL).
+   * The caller may reuse the array and its buffers at once.
    */
-  appendBatch(payloads) {
+  appendBatch(callerPayloads) {
+    const payloads = copyPayloads(callerPayloads);
     const sequence = this.#nextSequence;
     const costBytes = payloads.reduce((sum, payload) => sum + payload.length + RECORD_OVERHEAD_BYTES, 0);
-    if (this.#stopCause) return Promise.resolve({ sequence, outcome: "REJECTED", cause: this.#stopCause });
+    const cause = this.#stopCause ?? this.#stream.refusalCause;
+    if (cause) return Promise.resolve({ sequence, outcome: "REJECTED", cause });
     if (this.#pendingBytes + costBytes > Number(this.opened.windowBytes)) {
       throw createError({ code: "QUEUE_FULL", message: `The window is full: windowBytes=${this.opened.windowBytes}` });
     }

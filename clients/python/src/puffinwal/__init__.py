@@ -1,6 +1,7 @@
 """The Python client of Puffin WAL. It connects to `puffin gateway start`; `puffinwal.aio` is its asyncio form."""
 
-from puffinwal._client import Client, TlsFiles
+from puffinwal._channels import TlsFiles
+from puffinwal._client import Client
 from puffinwal._consumer import Consumer, ConsumerGroup
 from puffinwal._reader import PageIterator, Reader
 from puffinwal._records import (

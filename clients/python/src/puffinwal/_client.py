@@ -2,12 +2,10 @@
 
 import threading
 from concurrent.futures import Future
-from pathlib import Path
-from typing import NamedTuple, Self
-
-import grpc
+from typing import Self
 
 from puffinwal import gateway_pb2 as pb
+from puffinwal._channels import TlsFiles
 from puffinwal._consumer import Consumer, ConsumerGroup, ConsumeStream
 from puffinwal._reader import Reader
 from puffinwal._records import AppendOutcome, ConsumerCursor
@@ -17,27 +15,6 @@ from puffinwal.errors import OutcomeUnknownError
 
 DEFAULT_ADDRESS = "127.0.0.1:7500"
 DEFAULT_MAX_PENDING_BYTES = 64 << 20
-
-_CHANNEL_OPTIONS = [
-    ("grpc.enable_retries", 0),
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.use_local_subchannel_pool", 1),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 1000),
-    # These end the calls to a gateway that is silent for 20 s.
-    ("grpc.keepalive_time_ms", 10_000),
-    ("grpc.keepalive_timeout_ms", 10_000),
-    ("grpc.http2.ping_timeout_ms", 10_000),
-    ("grpc.http2.max_pings_without_data", 0),
-]
-
-
-class TlsFiles(NamedTuple):
-    """The PEM files for mutual TLS with a gateway."""
-
-    certificate_file: str | Path
-    private_key_file: str | Path
-    authority_file: str | Path
 
 
 class Client:
@@ -55,13 +32,7 @@ class Client:
         max_pending_bytes: int = DEFAULT_MAX_PENDING_BYTES,
     ) -> None:
         """`address` is HOST:PORT or unix:PATH. Beyond `max_pending_bytes`, each writer has one pending append."""
-        if tls_files is None:
-            channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-        else:
-            certificate, private_key, authority = (Path(file).read_bytes() for file in tls_files)
-            credentials = grpc.ssl_channel_credentials(authority, private_key, certificate)
-            channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
-        self._connection = Connection(channel, uses_tls=tls_files is not None)
+        self._connection = Connection(address, tls_files)
         self._max_pending_bytes = max_pending_bytes
         self._lock = threading.Lock()
         self._write_stream: WriteStream | None = None
@@ -132,9 +103,9 @@ class Client:
 
     def _start_open_writer(self, log_name: str, fencing_token: int | None) -> Future[Writer]:
         with self._lock:
-            if self._write_stream is None or self._write_stream.end_cause is not None:
-                self._write_stream = WriteStream(self._connection, self._max_pending_bytes)
             stream = self._write_stream
+            if stream is None or not stream.accepts_writers():
+                stream = self._write_stream = WriteStream(self._connection, self._max_pending_bytes)
         return stream.start_open(log_name, fencing_token)
 
     def _start_resolve(self, log_name: str, epoch: int, sequence: int) -> Future[AppendOutcome]:

@@ -2,16 +2,20 @@
 
 import _thread
 import asyncio
+import logging
 import math
 import threading
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterable
 from concurrent.futures import Future
+from contextlib import suppress
+from contextvars import Context
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 
 T = TypeVar("T")
 R = TypeVar("R")
 
+_logger = logging.getLogger("puffinwal")
 _lock = threading.Lock()
 _completions_by_loop: dict[asyncio.AbstractEventLoop, list[tuple[asyncio.Future[Any], Future[Any]]]] = {}
 
@@ -66,6 +70,81 @@ class ClientFuture(Future[T]):
 
     def __await__(self) -> Generator[Any, None, T]:
         return wrap_future(self).__await__()
+
+    def remove_done_callback(self, callback: Callable[[Future[T]], object]) -> None:
+        with self._condition, suppress(ValueError):
+            if not self.done():
+                self._done_callbacks.remove(callback)
+
+    def _invoke_callbacks(self) -> None:
+        """Replaces the loop of `Future`, which a callback's SystemExit or CancelledError would leave."""
+        if self._done_callbacks:
+            run_all(self._done_callbacks, self)
+
+
+class ObserverFuture(asyncio.Future[T]):
+    """Mirrors a `source` that may stay pending for long, and which references it only while somebody waits for it."""
+
+    def __init__(self, source: ClientFuture[T]) -> None:
+        super().__init__()
+        self._source = source
+        self._callback_count = 0
+        self._copy_source()
+
+    def done(self) -> bool:
+        self._copy_source()
+        return super().done()
+
+    def result(self) -> T:
+        self._copy_source()
+        return super().result()
+
+    def exception(self) -> BaseException | None:
+        self._copy_source()
+        return super().exception()
+
+    def add_done_callback(self, callback: Callable[[Self], object], /, *, context: Context | None = None) -> None:
+        super().add_done_callback(callback, context=context)
+        self._callback_count += 1
+        if self._callback_count == 1:
+            self._source.add_done_callback(self._handle_completion)
+
+    def remove_done_callback(self, callback: Callable[[Self], object], /) -> int:
+        removed_count = super().remove_done_callback(callback)
+        self._callback_count -= removed_count
+        if self._callback_count == 0:
+            self._source.remove_done_callback(self._handle_completion)
+        return removed_count
+
+    def cancel(self, msg: Any = None) -> bool:
+        self._source.remove_done_callback(self._handle_completion)
+        return super().cancel(msg)
+
+    def _handle_completion(self, source: Future[T]) -> None:
+        _queue_completion(self, source)
+
+    def _copy_source(self) -> None:
+        if not super().done() and self._source.done():
+            _copy_outcome(self, self._source)
+
+
+def run_all(callbacks: Iterable[Callable[..., object]], *arguments: object) -> None:
+    """Runs every callback, whatever the earlier ones raise.
+
+    On the main thread it then raises the first SystemExit, KeyboardInterrupt or similar error. Any other thread may
+    be the client's or gRPC's, whose end would stop all outcomes, so there it only logs them.
+    """
+    first_error: BaseException | None = None
+    for callback in callbacks:
+        try:
+            callback(*arguments)
+        except BaseException as error:
+            if isinstance(error, Exception) or threading.current_thread() is not threading.main_thread():
+                _logger.exception("A future's callback has failed: callback=%r", callback)
+            elif first_error is None:
+                first_error = error
+    if first_error is not None:
+        raise first_error
 
 
 def check_may_block() -> None:
@@ -138,9 +217,12 @@ def _run_completions(loop: asyncio.AbstractEventLoop) -> None:
     with _lock:
         completions = _completions_by_loop.pop(loop)
     for target, source in completions:
-        if target.done():
-            continue
-        if error := source.exception():
-            target.set_exception(error)
-        else:
-            target.set_result(source.result())
+        if not target.done():
+            _copy_outcome(target, source)
+
+
+def _copy_outcome(target: asyncio.Future[T], source: Future[T]) -> None:
+    if error := source.exception():
+        target.set_exception(error)
+    else:
+        target.set_result(source.result())

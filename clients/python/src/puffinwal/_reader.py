@@ -1,5 +1,6 @@
 """Reads of one log."""
 
+from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Future
 from typing import Self
@@ -16,30 +17,51 @@ from puffinwal.errors import ClosedError
 class PageIterator:
     """Yields non-empty lists of consecutive records, for one thread. It stops only after its whole range.
 
-    Close it unless it has reached its end; any thread may do that.
+    Close it unless it has reached its end; any thread may do that. An exception that interrupts its wait, such as
+    KeyboardInterrupt, closes it.
     """
 
     def __init__(self, connection: Connection, request: pb.ReadRecordsRequest) -> None:
         self._connection = connection
         self._call = connection.start_call("ReadRecords", request)
         self._is_closed = False
+        self._has_ended = False
+        # The records of the latest page that neither form of iteration has returned.
+        self._records: deque[LogRecord] = deque()
 
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> list[LogRecord]:
-        check_may_block()
-        try:
-            return decode_page(next(self._call)).records
-        except grpc.RpcError as error:
-            if self._is_closed:
-                raise ClosedError("Read is closed") from None
-            raise self._connection.decode_status(error) from None
+        if not self._wait_for_records():
+            raise StopIteration
+        page, self._records = list(self._records), deque()
+        return page
 
     def iterate_records(self) -> Iterator[LogRecord]:
-        """Yields the remaining records one at a time."""
-        for page in self:
-            yield from page
+        """Yields the remaining records one at a time. All iterators of this read share its position."""
+        return _RecordIterator(self)
+
+    def _wait_for_records(self) -> bool:
+        """Returns False after the whole range."""
+        while not self._records and not self._has_ended:
+            check_may_block()
+            self._connection.check_open()
+            if self._is_closed:
+                raise ClosedError("Read is closed")
+            try:
+                self._records.extend(decode_page(next(self._call)).records)
+            except StopIteration:
+                self._has_ended = True
+            except grpc.RpcError as error:
+                if not self._is_closed:
+                    raise self._connection.decode_status(error) from None
+            except BaseException:
+                # gRPC loses the page that an interrupted wait has requested.
+                self._records.clear()
+                self.close()
+                raise
+        return bool(self._records)
 
     def close(self) -> None:
         self._is_closed = True
@@ -50,6 +72,22 @@ class PageIterator:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+class _RecordIterator:
+    """Unlike a generator, it does not end at an exception, after which a further `next` would look like the end."""
+
+    def __init__(self, pages: PageIterator) -> None:
+        self._pages = pages
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> LogRecord:
+        pages = self._pages
+        if pages._records or pages._wait_for_records():
+            return pages._records.popleft()
+        raise StopIteration
 
 
 class Reader:

@@ -2,13 +2,15 @@
 
 import time
 from collections import OrderedDict, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
+from functools import partial
 from typing import Self
 
 from puffinwal import errors
 from puffinwal import gateway_pb2 as pb
-from puffinwal._futures import ClientFuture, check_may_block, transform_future, validate_timeout
+from puffinwal._channels import check_not_forked
+from puffinwal._futures import ClientFuture, check_may_block, join_futures, run_all, transform_future, validate_timeout
 from puffinwal._reader import PageIterator, Reader
 from puffinwal._rpc import Connection, decode_failure
 from puffinwal._stream import Stream
@@ -67,6 +69,10 @@ class WriteStream(Stream):
         self._response_count = 0
         self._response_limit = 0
         super().__init__(connection, "Write")
+
+    def accepts_writers(self) -> bool:
+        """The gateway ends a call when its certificate expires, so new writers need one with the renewed files."""
+        return self.end_cause is None and self._connection.is_current(self._call)
 
     def start_open(self, log_name: str, fencing_token: int | None) -> Future["Writer"]:
         def add_writer(reply: pb.WriteReply) -> Writer:
@@ -159,7 +165,7 @@ class Writer:
         self.committed_end_sequence: int = opened.settled_end_sequence
         self.last_timestamp_millis: int = opened.last_timestamp_millis
         """No committed record has a later timestamp. Pass it to `raise_timestamp` of the log with the effect."""
-        self.termination: Future[Exception] = ClientFuture()
+        self.termination: ClientFuture[Exception] = ClientFuture()
         """Completes with the reason why the writer has stopped."""
         self._stream = stream
         self._reader = reader
@@ -168,7 +174,7 @@ class Writer:
         self._next_sequence = opened.settled_end_sequence
         self._pending: deque[Append] = deque()
         self._waiting: OrderedDict[Append, None] = OrderedDict()
-        self._capacity_change: Future[None] | None = None
+        self._capacity_change: ClientFuture[None] | None = None
         self._pending_bytes = 0
         self._last_outcome: Future[int] = ClientFuture()
         self._last_outcome.set_result(-1)
@@ -242,15 +248,21 @@ class Writer:
         self._start_raise_timestamp(min_timestamp_millis).result()
 
     def delete_log(self) -> None:
-        """Waits for the accepted appends and for the log's consumers, deletes the log and closes the writer."""
-        self.wait_for_commit()
+        """Waits for the accepted appends and for the log's consumers, deletes the log and closes the writer.
+
+        Appends that the nodes keep refusing for lack of space fail, so that a full log can be deleted.
+        """
         with self:
             self._start_delete().result()
 
     def close(self) -> None:
         """Stops without waiting, so pending appends become unknown. Call `wait_for_commit` first."""
-        if self._stop_writer(errors.ClosedError(f"Writer is closed: log={self.log_name}")):
-            self._stream.send_command(pb.WriteCommand(writer_id=self._id, close=pb.CloseWriter()))
+        was_running = self._stop_cause is None
+        try:
+            self._stop_writer(errors.ClosedError(f"Writer is closed: log={self.log_name}"))
+        finally:
+            if was_running:
+                self._stream.send_command(pb.WriteCommand(writer_id=self._id, close=pb.CloseWriter()))
 
     def __enter__(self) -> Self:
         return self
@@ -275,9 +287,13 @@ class Writer:
         return self._start_command(pb.WriteCommand(raise_timestamp=pb.RaiseTimestamp(min_timestamp_millis=millis)))
 
     def _start_delete(self) -> Future[None]:
-        return self._start_command(pb.WriteCommand(delete=pb.DeleteLog()))
+        reply = self._start_command(pb.WriteCommand(delete=pb.DeleteLog()))
+        # The gateway always stops the writer, and only that states the outcomes of the last appends.
+        stop = transform_future(self.termination, lambda _: None)
+        return join_futures([stop, reply])
 
     def _start_command(self, command: pb.WriteCommand) -> Future[None]:
+        check_not_forked()
         if self._stop_cause is not None:
             raise self._stop_cause.with_traceback(None)
         command.writer_id = self._id
@@ -315,7 +331,7 @@ class Writer:
             f" is_storage_full={self._storage_failure is not None}. The record may be submitted again."
         )
 
-    def _find_capacity_wait(self, payloads: Sequence[bytes]) -> Future[None] | None:
+    def _find_capacity_wait(self, payloads: Sequence[bytes]) -> ClientFuture[None] | None:
         """Returns a future of this writer's next progress, unless `payloads` need not wait."""
         cost_bytes = compute_cost_bytes(payloads)
         with self._stream.lock:
@@ -331,6 +347,7 @@ class Writer:
             change.set_result(None)
 
     def _check_running(self) -> None:
+        check_not_forked()
         if self._stop_cause is not None:
             raise errors.AppendRejectedError(self._stop_cause)
 
@@ -349,18 +366,24 @@ class Writer:
         return None
 
     def _accept_waiting_appends(self) -> None:
-        while self._waiting and not self._find_refusal(next(iter(self._waiting)).cost_bytes):
-            self._accept_append(self._waiting.popitem(last=False)[0])
+        while self._waiting and not self._find_refusal((append := next(iter(self._waiting))).cost_bytes):
+            self._accept_append(append)
 
     def _accept_append(self, append: Append) -> None:
+        stream = self._stream
+        end_sequence = self._next_sequence + len(append.payloads)
+        # CPython runs a signal handler only at a call or a loop. None precedes the end of `put`, so that an exception
+        # such as KeyboardInterrupt leaves no append that is accepted but never sent.
+        if append in self._waiting:
+            del self._waiting[append]
         append.sequence = self._next_sequence
-        self._next_sequence += len(append.payloads)
-        self._pending.append(append)
+        self._next_sequence = end_sequence
+        self._pending += (append,)
         self._pending_bytes += append.cost_bytes
-        self._stream.pending_bytes += append.cost_bytes
-        self._stream.pending_count += 1
+        stream.pending_bytes += append.cost_bytes
+        stream.pending_count += 1
         self._last_outcome = append.outcome
-        self._stream.send_command(append)
+        stream._commands.put(append)
 
     def _take_appends(self, end_sequence: int) -> list[Append]:
         appends = []
@@ -385,15 +408,16 @@ class Writer:
             self._accept_waiting_appends()
         return self._capacity_change is not None
 
-    def _stop_writer(self, cause: Exception, rejected_start_sequence: int | None = None) -> bool:
-        """Returns False if it had stopped. Only the gateway can state that a pending append is rejected."""
+    def _stop_writer(self, cause: Exception, rejected_start_sequence: int | None = None) -> None:
+        """Does nothing if it has stopped. Only the gateway can state that a pending append is rejected."""
         with self._stream.lock:
             if self._stop_cause is not None:
-                return False
+                return
             self._stop_cause = cause
             del self._stream.writers[self._id]
             appends = self._take_appends(self._next_sequence)
             waiting_appends, self._waiting = self._waiting, OrderedDict()
+        completions: list[Callable[[], object]] = []
         for append in appends:
             error: Exception
             if rejected_start_sequence is not None and append.sequence >= rejected_start_sequence:
@@ -401,9 +425,7 @@ class Writer:
             else:
                 error = errors.OutcomeUnknownError(self.log_name, self.epoch, append.sequence, cause)
             self._first_append_error = self._first_append_error or error
-            append.outcome.set_exception(error)
+            completions.append(partial(append.outcome.set_exception, error))
         for append in waiting_appends:
-            append.outcome.set_exception(errors.AppendRejectedError(cause))
-        self.termination.set_result(cause)
-        self._signal_capacity_change()
-        return True
+            completions.append(partial(append.outcome.set_exception, errors.AppendRejectedError(cause)))
+        run_all([*completions, partial(self.termination.set_result, cause), self._signal_capacity_change])

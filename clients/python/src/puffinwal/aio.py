@@ -7,6 +7,7 @@ record, and the result of a cancelled open is closed.
 import asyncio
 import threading
 import weakref
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
@@ -14,15 +15,16 @@ from queue import SimpleQueue
 from typing import Any, Self, TypeVar, cast
 
 from puffinwal import _client, _reader, _writer
+from puffinwal._channels import TlsFiles
 from puffinwal._consumer import ConsumeStream
-from puffinwal._futures import ClientFuture, validate_timeout, wrap_future
+from puffinwal._futures import ClientFuture, ObserverFuture, validate_timeout, wrap_future
 from puffinwal._records import AppendOutcome, ConsumerCursor, ConsumerEvent, LogPage, LogRange, LogRecord, SlotAssigned
 from puffinwal.errors import ClosedError
 
 __all__ = ["Client", "Consumer", "ConsumerGroup", "PageIterator", "Reader", "Writer"]
 
 T = TypeVar("T")
-_PageFuture = Future[list[LogRecord] | None]
+_PageFuture = ClientFuture[list[LogRecord] | None]
 
 
 def _read_pages(pages: _reader.PageIterator, requests: SimpleQueue[_PageFuture | None]) -> None:
@@ -48,27 +50,37 @@ class PageIterator:
         arguments = (pages, self._requests)
         threading.Thread(target=_read_pages, args=arguments, name="puffinwal-ReadRecords", daemon=True).start()
         self._next_page: _PageFuture | None = None
+        self._records: deque[LogRecord] = deque()
 
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> list[LogRecord]:
-        if self._next_page is None:
-            if not self._stop_reading.alive:
-                raise ClosedError("Read is closed")
-            self._next_page = ClientFuture()
-            self._requests.put(self._next_page)
-        page: list[LogRecord] | None = await wrap_future(self._next_page)
-        if page is None:
-            self.close()
+        if not await self._wait_for_records():
             raise StopAsyncIteration
-        self._next_page = None
+        page, self._records = list(self._records), deque()
         return page
 
-    async def iterate_records(self) -> AsyncIterator[LogRecord]:
-        async for page in self:
-            for record in page:
-                yield record
+    def iterate_records(self) -> AsyncIterator[LogRecord]:
+        return _RecordIterator(self)
+
+    async def _wait_for_records(self) -> bool:
+        """Returns False after the whole range. A cancelled wait leaves its page for the next one."""
+        while not self._records:
+            if self._next_page is None:
+                if not self._stop_reading.alive:
+                    raise ClosedError("Read is closed")
+                self._next_page = ClientFuture()
+                self._requests.put(self._next_page)
+            next_page = self._next_page
+            page = await ObserverFuture(next_page)
+            if page is None:
+                self.close()
+                return False
+            if self._next_page is next_page:  # Otherwise a concurrent wait has added it.
+                self._next_page = None
+                self._records.extend(page)
+        return True
 
     def close(self) -> None:
         self._stop_reading()
@@ -78,6 +90,22 @@ class PageIterator:
 
     async def __aexit__(self, *_: object) -> None:
         self.close()
+
+
+class _RecordIterator:
+    """Unlike a generator, it does not end at a cancellation."""
+
+    def __init__(self, pages: PageIterator) -> None:
+        self._pages = pages
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> LogRecord:
+        pages = self._pages
+        if pages._records or await pages._wait_for_records():
+            return pages._records.popleft()
+        raise StopAsyncIteration
 
 
 class Reader:
@@ -116,7 +144,7 @@ class Writer:
 
     @property
     def termination(self) -> asyncio.Future[Exception]:
-        return wrap_future(self._writer.termination)
+        return ObserverFuture(self._writer.termination)
 
     async def append_record(self, payload: bytes, timeout: float | None = None) -> int:
         return await self.append_batch((payload,), timeout)
@@ -145,7 +173,7 @@ class Writer:
 
     async def wait_for_capacity(self, payloads: Sequence[bytes]) -> None:
         while change := self._writer._find_capacity_wait(payloads):
-            await wrap_future(change)
+            await ObserverFuture(change)
 
     async def wait_for_commit(self) -> None:
         await wrap_future(self._writer._start_commit_wait())
@@ -163,7 +191,6 @@ class Writer:
         await wrap_future(self._writer._start_raise_timestamp(min_timestamp_millis))
 
     async def delete_log(self) -> None:
-        await self.wait_for_commit()
         async with self:
             await wrap_future(self._writer._start_delete())
 
@@ -221,7 +248,7 @@ class Client:
         self,
         address: str = _client.DEFAULT_ADDRESS,
         *,
-        tls_files: _client.TlsFiles | None = None,
+        tls_files: TlsFiles | None = None,
         max_pending_bytes: int = _client.DEFAULT_MAX_PENDING_BYTES,
     ) -> None:
         self._client = _client.Client(address, tls_files=tls_files, max_pending_bytes=max_pending_bytes)

@@ -3,6 +3,7 @@ package io.puffinwal.gateway;
 import io.grpc.Context;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.puffinwal.client.ClosedException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -67,6 +68,10 @@ final class CallTracker extends ServerStreamTracer {
     return Objects.requireNonNull(KEY.get());
   }
 
+  CallerConnection getConnection() {
+    return connection;
+  }
+
   void setTransport(Transport newTransport) {
     transport = newTransport;
   }
@@ -106,6 +111,28 @@ final class CallTracker extends ServerStreamTracer {
                           pendingOperationCount--;
                           onEnd.accept(result, failure);
                         }));
+  }
+
+  /**
+   * Like {@link #runOperation}, for an operation that no epoch fences, such as an open. The request
+   * may have waited in the socket during a pause of the gateway, and would then undo what the
+   * caller has done elsewhere since it gave the call up. So it starts only if the call is still
+   * running after a round trip to the caller.
+   */
+  <T> void runIfStillRequested(
+      Supplier<CompletableFuture<T>> operation, BiConsumer<T, @Nullable Throwable> onEnd) {
+    pendingOperationCount++;
+    Runnable start =
+        () -> {
+          pendingOperationCount--;
+          boolean hasEnded = !connection.isOpen() || Objects.requireNonNull(context).isCancelled();
+          runOperation(
+              hasEnded
+                  ? () -> CompletableFuture.failedFuture(new ClosedException("The call has ended"))
+                  : operation,
+              onEnd);
+        };
+    connection.runAfterRoundTrip(() -> executeTask(start));
   }
 
   /** Lets a running operation finish, and ends any other call as soon as possible. */

@@ -9,6 +9,9 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first handler of a caller's channel, through which a call reaches the channel that gRPC
@@ -24,6 +27,9 @@ final class CallerConnection extends IdleStateHandler {
 
   /** Each read has at most a page and its end in it. The first task is scheduled. */
   private final Queue<Runnable> pacedTasks = new ArrayDeque<>();
+
+  private @Nullable CallerPing ping;
+  private @Nullable CertificateMonitor certificateMonitor;
 
   CallerConnection(Channel channel) {
     super(2 * KEEPALIVE_SECONDS + 1, 0, 0);
@@ -66,6 +72,32 @@ final class CallerConnection extends IdleStateHandler {
     if (pacedTasks.size() == 1) {
       executeTask(this::runPacedTask);
     }
+  }
+
+  /** Runs {@code task} once the caller has answered a later ping, or the connection has closed. */
+  void runAfterRoundTrip(Runnable task) {
+    if (!isOpen()) {
+      task.run();
+      return;
+    }
+    if (ping == null) {
+      ping = CallerPing.attachToChannel(channel);
+    }
+    ping.runAfterAnswer(task);
+  }
+
+  /** Starts the monitor at the connection's first call. */
+  CertificateMonitor getCertificateMonitor(
+      CallerAccess.ChainValidator validator, SSLSession session) throws SSLPeerUnverifiedException {
+    if (certificateMonitor == null) {
+      certificateMonitor =
+          new CertificateMonitor(channel, validator.createTest(session), this::closeSocket);
+    }
+    return certificateMonitor;
+  }
+
+  boolean isOpen() {
+    return channel.isOpen();
   }
 
   boolean isSocketFull() {

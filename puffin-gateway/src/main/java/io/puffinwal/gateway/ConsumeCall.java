@@ -100,7 +100,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
     }
     hasRequestedOpen = true;
     pendingOperationCount++;
-    tracker.runOperation(
+    tracker.runIfStillRequested(
         () -> ConsumerInstance.openInstance(client, open),
         (opened, failure) -> {
           pendingOperationCount--;

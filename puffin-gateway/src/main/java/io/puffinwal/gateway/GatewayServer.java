@@ -10,6 +10,7 @@ import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
@@ -52,7 +53,10 @@ public final class GatewayServer implements AutoCloseable {
     HANDLER_LOG.setLevel(Level.SEVERE);
   }
 
-  private static final int DRAIN_TIMEOUT_SECONDS = 10;
+  static final int DRAIN_TIMEOUT_SECONDS = 10;
+
+  private static final String ANONYMOUS_TCP_REFUSAL =
+      "This gateway has a certificate, whose rights every local user would get, so it refuses TCP callers without one. Start it on a Unix socket with --listen unix:PATH, or with the --listen-* files, or pass --allow-local-callers.";
 
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
@@ -76,12 +80,14 @@ public final class GatewayServer implements AutoCloseable {
    *     executor
    * @param address a resolved {@link InetSocketAddress} or a {@link UnixDomainSocketAddress}
    * @param access null for plaintext
+   * @param admitsAnonymousTcp whether a TCP address without {@code access} serves any caller
    * @throws IllegalArgumentException if {@code access} is null and other hosts could connect
    */
   public GatewayServer(
       PuffinClient client,
       SocketAddress address,
       @Nullable CallerAccess access,
+      boolean admitsAnonymousTcp,
       GatewayLimits limits)
       throws IOException {
     this.client = client;
@@ -92,6 +98,11 @@ public final class GatewayServer implements AutoCloseable {
     health.setStatus(GatewayGrpc.SERVICE_NAME, ServingStatus.SERVING);
     try {
       NettyServerBuilder builder = createBuilder(address, access);
+      if (access == null && !admitsAnonymousTcp && address instanceof InetSocketAddress) {
+        Logger.getLogger(GatewayServer.class.getName()).warning(ANONYMOUS_TCP_REFUSAL);
+        builder.intercept(
+            new CallerRefusal(Status.UNAUTHENTICATED.withDescription(ANONYMOUS_TCP_REFUSAL)));
+      }
       Stream.of(
               new GatewayService(client, writerBudget),
               health.getHealthService(),

@@ -29,7 +29,9 @@ import io.puffinwal.gateway.v1.WriteResponse;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Starts each call. Its methods run on the transport's threads, and never block. */
 final class GatewayService extends GatewayGrpc.GatewayImplBase {
@@ -119,12 +121,13 @@ final class GatewayService extends GatewayGrpc.GatewayImplBase {
   @Override
   public void dropConsumer(
       DropConsumerRequest request, StreamObserver<DropConsumerResponse> observer) {
-    answerCall(
-        observer,
-        () ->
-            client
-                .dropConsumer(request.getConsumerName())
-                .thenApply(_ -> DropConsumerResponse.getDefaultInstance()));
+    CallTracker.getCurrentTracker()
+        .runIfStillRequested(
+            () ->
+                client
+                    .dropConsumer(request.getConsumerName())
+                    .thenApply(_ -> DropConsumerResponse.getDefaultInstance()),
+            createResponder(observer));
   }
 
   private static ListCursorsResponse encodeCursors(List<ConsumerCursor> cursors) {
@@ -160,18 +163,21 @@ final class GatewayService extends GatewayGrpc.GatewayImplBase {
 
   private static <T> void answerCall(
       StreamObserver<T> observer, Supplier<CompletableFuture<T>> operation) {
+    CallTracker.getCurrentTracker().runOperation(operation, createResponder(observer));
+  }
+
+  private static <T> BiConsumer<T, @Nullable Throwable> createResponder(
+      StreamObserver<T> observer) {
     // With a handler, a response to a cancelled call is dropped without an exception.
     ((ServerCallStreamObserver<T>) observer).setOnCancelHandler(() -> {});
     CallTracker tracker = CallTracker.getCurrentTracker();
-    tracker.runOperation(
-        operation,
-        (response, failure) -> {
-          if (failure == null) {
-            observer.onNext(response);
-            observer.onCompleted();
-          } else {
-            tracker.failCall(failure);
-          }
-        });
+    return (response, failure) -> {
+      if (failure == null) {
+        observer.onNext(response);
+        observer.onCompleted();
+      } else {
+        tracker.failCall(failure);
+      }
+    };
   }
 }

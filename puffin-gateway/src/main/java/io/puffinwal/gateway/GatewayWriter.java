@@ -40,6 +40,9 @@ final class GatewayWriter {
       CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Runnable::run);
   static final int RECORD_OVERHEAD_BYTES = 128;
 
+  /** A deletion gives the queued appends up after 5 s without a commit. */
+  private static final int MAX_STALLED_CHECK_COUNT = 25;
+
   /** An append without its message's unknown fields, which the cost would omit. */
   private record Submission(long sequence, List<byte[]> payloads, int costBytes) {}
 
@@ -68,6 +71,9 @@ final class GatewayWriter {
 
   /** Once this is set, no append is submitted. */
   private @Nullable Throwable stopCause;
+
+  /** Null until a deletion is requested. Appends that follow the request are rejected. */
+  private @Nullable CompletableFuture<Void> deletion;
 
   private boolean hasTerminated;
   private boolean isStorageCheckScheduled;
@@ -110,7 +116,7 @@ final class GatewayWriter {
     }
     nextSequence += append.getPayloadsCount();
     Submission submission = copyAppend(append);
-    if (stopCause == null && (!queue.isEmpty() || !submitAppend(submission))) {
+    if (stopCause == null && deletion == null && (!queue.isEmpty() || !submitAppend(submission))) {
       queueAppend(submission);
     }
   }
@@ -138,9 +144,35 @@ final class GatewayWriter {
     abortWriter(new ClosedException("Writer is closed: log=" + writer.getName()));
   }
 
+  /** Submits the queued appends first, unless the earlier ones have stopped committing. */
   CompletableFuture<Void> deleteLog() {
+    if (deletion == null) {
+      deletion = new CompletableFuture<>();
+      continueDeletion(deletion, committedEndSequence, 0);
+    }
+    return deletion;
+  }
+
+  private void continueDeletion(
+      CompletableFuture<Void> result, long previousEndSequence, int stalledCheckCount) {
+    int checkCount = committedEndSequence == previousEndSequence ? stalledCheckCount + 1 : 0;
+    if (!queue.isEmpty() && checkCount <= MAX_STALLED_CHECK_COUNT) {
+      long endSequence = committedEndSequence;
+      STORAGE_CHECK_TIMER.execute(
+          () -> tracker.executeTask(() -> continueDeletion(result, endSequence, checkCount)));
+      return;
+    }
     rejectLaterAppends(new ClosedException("Log is being deleted: log=" + writer.getName()));
-    return writer.deleteLog().whenComplete((_, _) -> writer.close());
+    tracker.runOperation(
+        writer::deleteLog,
+        (_, failure) -> {
+          writer.close();
+          if (failure == null) {
+            result.complete(null);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
   }
 
   WriterOpened describeOpen() {

@@ -182,7 +182,7 @@ final class WriteCall extends BidirectionalCall<WriteRequest, WriteResponse> {
       addReply(requestId, e);
       return;
     }
-    tracker.runOperation(
+    tracker.runIfStillRequested(
         () ->
             open.hasFencingToken()
                 ? client.openWriter(open.getLogName(), open.getFencingToken())

@@ -22,6 +22,9 @@ abstract class GatewayFixture {
   static final int MAX_PENDING_APPEND_COUNT = 64;
   static final GatewayLimits LIMITS = new GatewayLimits(10, 40, 40, 10, 100, 256 << 20);
 
+  /** It exceeds what any test appends, including the records of evicted writers. */
+  private static final long NODE_CAPACITY_BYTES = 256 << 20;
+
   private final List<ManagedChannel> channels = new ArrayList<>();
 
   TestCluster cluster;
@@ -32,7 +35,7 @@ abstract class GatewayFixture {
 
   @BeforeEach
   void startGateway() throws IOException {
-    cluster = TestCluster.start();
+    cluster = TestCluster.start(NODE_CAPACITY_BYTES);
     client =
         getLimits()
             .configureClient(cluster.createClientBuilder())
@@ -40,7 +43,7 @@ abstract class GatewayFixture {
             .setMaxPendingAppendsPerLog(MAX_PENDING_APPEND_COUNT)
             .build();
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = new GatewayServer(client, address, null, getLimits());
+    server = new GatewayServer(client, address, null, true, getLimits());
     channel = createChannel();
     stub = GatewayGrpc.newBlockingStub(channel);
   }

@@ -49,13 +49,14 @@ class GatewayServerTest extends GatewayFixture {
     ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(address).close();
     Path file = Files.writeString(directory.resolve("file"), "content");
 
-    try (var _ = new GatewayServer(client, address, null, LIMITS)) {
-      assertThatIOException().isThrownBy(() -> new GatewayServer(client, address, null, LIMITS));
+    try (var _ = new GatewayServer(client, address, null, true, LIMITS)) {
+      assertThatIOException()
+          .isThrownBy(() -> new GatewayServer(client, address, null, true, LIMITS));
       SocketChannel.open(address).close();
     }
     assertThatIOException()
         .isThrownBy(
-            () -> new GatewayServer(client, UnixDomainSocketAddress.of(file), null, LIMITS));
+            () -> new GatewayServer(client, UnixDomainSocketAddress.of(file), null, true, LIMITS));
     assertThat(file).hasContent("content");
   }
 }

@@ -13,11 +13,14 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -33,6 +36,12 @@ final class DirectoryStore implements ObjectStore {
 
   /** The JDK copies each write through a direct buffer of its size, which the thread then keeps. */
   private static final int MAX_WRITE_BYTES = 256 << 10;
+
+  // The objects contain payloads, so no umask may admit other users.
+  private static final FileAttribute<?> FILE_MODE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+  private static final FileAttribute<?> DIRECTORY_MODE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
   private final Path root;
 
@@ -66,7 +75,8 @@ final class DirectoryStore implements ObjectStore {
     createDirectory(root.resolve(TEMPORARY_DIRECTORY), root);
     Path temporaryFile = root.resolve(TEMPORARY_DIRECTORY + UUID.randomUUID());
     try {
-      try (FileChannel channel = FileChannel.open(temporaryFile, CREATE_NEW, WRITE)) {
+      try (FileChannel channel =
+          FileChannel.open(temporaryFile, Set.of(CREATE_NEW, WRITE), FILE_MODE)) {
         for (int offset = 0; offset < content.length; ) {
           int length = Math.min(MAX_WRITE_BYTES, content.length - offset);
           offset += channel.write(ByteBuffer.wrap(content, offset, length));
@@ -134,7 +144,7 @@ final class DirectoryStore implements ObjectStore {
     Path parent = requireNonNull(directory.getParent());
     createDirectory(parent, existingAncestor);
     try {
-      Files.createDirectory(directory);
+      Files.createDirectory(directory, DIRECTORY_MODE);
     } catch (FileAlreadyExistsException e) {
       if (!Files.isDirectory(directory)) {
         throw new IOException("The store needs a directory, but a file exists: path=" + directory);

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +38,19 @@ class DirectoryStoreTest extends ObjectStoreContract {
       assertThatIOException().isThrownBy(request).withMessageContaining("does not exist");
     }
     assertThat(directory.resolve("my store")).doesNotExist();
+  }
+
+  @Test
+  void admitsOnlyItsOwner() throws IOException {
+    store.createObject("d/e/key", new byte[1]);
+
+    try (Stream<Path> paths = Files.walk(directory.resolve("my store"))) {
+      for (Path path : paths.toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+            .as("%s", path)
+            .endsWith("------");
+      }
+    }
   }
 
   @Test

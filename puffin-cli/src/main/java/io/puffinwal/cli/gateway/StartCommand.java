@@ -13,6 +13,7 @@ import io.puffinwal.gateway.CallerAccess;
 import io.puffinwal.gateway.GatewayLimits;
 import io.puffinwal.gateway.GatewayServer;
 import io.puffinwal.runtime.transport.Addresses;
+import io.puffinwal.runtime.transport.PeerCheck;
 import io.puffinwal.runtime.transport.PeerTrustManager;
 import io.puffinwal.runtime.transport.TlsContexts;
 import io.puffinwal.runtime.transport.TlsFiles;
@@ -38,7 +39,8 @@ import picocli.CommandLine.Option;
     description = {
       "Run a gRPC gateway in the foreground, beside an application.",
       "Every caller acts with the rights of --tls-certificate. An address other than loopback or a"
-          + " Unix socket therefore needs the --listen-* files and --allow-caller."
+          + " Unix socket therefore needs the --listen-* files and --allow-caller. With that"
+          + " certificate, loopback needs them too, or --allow-local-callers."
     },
     footer = {
       "%nExamples:",
@@ -74,6 +76,12 @@ final class StartCommand implements Callable<Integer> {
       paramLabel = "PRINCIPAL",
       description = "The common name of a caller's certificate. Repeat it for each caller.")
   private Set<String> allowedPrincipals = new LinkedHashSet<>();
+
+  @Option(
+      names = "--allow-local-callers",
+      description =
+          "Give the rights of --tls-certificate to every process that reaches a loopback address.")
+  private boolean allowsLocalCallers;
 
   @Option(
       names = "--max-streams",
@@ -137,7 +145,12 @@ final class StartCommand implements Callable<Integer> {
   private GatewayServer startServer(
       PuffinClient client, @Nullable CallerAccess access, GatewayLimits limits) {
     try {
-      return new GatewayServer(client, resolveAddress(), access, limits);
+      return new GatewayServer(
+          client,
+          resolveAddress(),
+          access,
+          allowsLocalCallers || clientOptions.getTlsFiles().isEmpty(),
+          limits);
     } catch (IOException e) {
       throw new CommandException(
           ExitCodes.FAILURE,
@@ -181,6 +194,7 @@ final class StartCommand implements Callable<Integer> {
         keyManager,
         new PeerTrustManager(() -> files.getMaterial().trustedCertificates()),
         allowedPrincipals,
-        TlsContexts::getPeerPrincipal);
+        TlsContexts::getPeerPrincipal,
+        session -> new PeerCheck(files, TlsContexts.getPeerChain(session))::isValid);
   }
 }

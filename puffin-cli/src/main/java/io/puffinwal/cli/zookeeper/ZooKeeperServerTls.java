@@ -74,6 +74,7 @@ public final class ZooKeeperServerTls {
     for (String prefix : List.of("ssl.", "ssl.quorum.")) {
       properties.setProperty(prefix + "context.supplier.class", ContextSupplier.class.getName());
       properties.setProperty(prefix + "clientAuth", "need");
+      properties.setProperty(prefix + "enabledProtocols", "TLSv1.3");
     }
   }
 

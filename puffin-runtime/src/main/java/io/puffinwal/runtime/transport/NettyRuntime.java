@@ -470,7 +470,7 @@ public final class NettyRuntime extends IoLoop implements Network, AutoCloseable
   private void scheduleTlsReload(TlsContexts contexts) {
     Runnable reload =
         () -> {
-          contexts.getFiles().reloadFiles();
+          contexts.reloadFiles();
           scheduleTlsReload(contexts);
         };
     execute(

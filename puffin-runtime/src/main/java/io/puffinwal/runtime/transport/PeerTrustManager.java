@@ -107,7 +107,7 @@ public final class PeerTrustManager extends X509ExtendedTrustManager
   }
 
   /** The certificate of another vendor's ZooKeeper server may allow only {@code serverAuth}. */
-  private boolean isTrusted(X509Certificate[] chain) {
+  boolean isTrusted(X509Certificate[] chain) {
     try {
       checkClientTrusted(chain, TLS13_AUTH_TYPE);
       return true;

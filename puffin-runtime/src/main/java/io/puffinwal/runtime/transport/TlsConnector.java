@@ -64,7 +64,7 @@ final class TlsConnector {
             verifyServer(peer, material, connection, onFailure);
           }
         };
-    var handshake = new TlsHandshake(thread, owner, channel, onAuthenticated, onFailure);
+    var handshake = new TlsHandshake(contexts, thread, owner, channel, onAuthenticated, onFailure);
     connection.setPendingHandshake(channel, handshake::cancel);
     thread.moveChannel(
         channel,
@@ -148,7 +148,7 @@ final class TlsConnector {
           statistics.recordPeerCertificate(peer.validity(), Instant.now());
           onPrincipal.accept(peer.getPrincipal());
         };
-    var handshake = new TlsHandshake(thread, owner, channel, onAuthenticated, onFailure);
+    var handshake = new TlsHandshake(contexts, thread, owner, channel, onAuthenticated, onFailure);
     Runnable start =
         () ->
             handshake.start(

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -32,6 +34,10 @@ public final class TlsContexts {
 
   private final TlsFiles files;
   private final AtomicBoolean isReleased = new AtomicBoolean();
+  private final Map<Channel, PeerCheck> peerChecks = new ConcurrentHashMap<>();
+
+  /** Until then, each handshake has already validated its chain with the current authorities. */
+  private volatile boolean haveAuthoritiesChanged;
 
   @SuppressWarnings("NullAway.Init") // addValidator applies the current material.
   private volatile Snapshot snapshot;
@@ -42,15 +48,36 @@ public final class TlsContexts {
     files.addValidator(material -> snapshot = createSnapshot(material, settings));
   }
 
-  /** Closes {@code channel} at the end of {@code validity}. */
+  /**
+   * Closes {@code channel} at the end of {@code validity}, or after a reload that ends the trust in
+   * {@code peerChain}.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // Cancelling the timer cannot fail.
-  public static void closeAtExpiry(Channel channel, CertificateValidity validity) {
+  public void closeWhenInvalid(
+      Channel channel, List<X509Certificate> peerChain, CertificateValidity validity) {
+    peerChecks.put(channel, new PeerCheck(files, peerChain));
+    channel.closeFuture().addListener(closed -> peerChecks.remove(channel));
     Duration remaining = Duration.between(Instant.now(), validity.notAfter());
     Future<?> timer =
         channel
             .eventLoop()
             .schedule(() -> channel.close(), remaining.toMillis() + 1, TimeUnit.MILLISECONDS);
     channel.closeFuture().addListener(closed -> timer.cancel(false));
+  }
+
+  /** Reads the files, which may block, and closes the connections that they no longer trust. */
+  void reloadFiles() {
+    List<X509Certificate> authorities = getMaterial().trustedCertificates();
+    files.reloadFiles();
+    if (haveAuthoritiesChanged || !authorities.equals(getMaterial().trustedCertificates())) {
+      haveAuthoritiesChanged = true;
+      peerChecks.forEach(
+          (channel, check) -> {
+            if (!check.isValid()) {
+              var unused = channel.close();
+            }
+          });
+    }
   }
 
   /** Returns the principal of the other end of a completed handshake. */

@@ -26,6 +26,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private final TlsContexts contexts;
   private final HandshakeThread thread;
   private final IoLoop owner;
   private final Channel channel;
@@ -46,11 +47,13 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
    * that then receives the held input.
    */
   TlsHandshake(
+      TlsContexts contexts,
       HandshakeThread thread,
       IoLoop owner,
       Channel channel,
       Consumer<Peer> onAuthenticated,
       Consumer<String> onFailure) {
+    this.contexts = contexts;
     this.thread = thread;
     this.owner = owner;
     this.channel = channel;
@@ -117,7 +120,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
   private void finishHandshake(Peer peer) {
     if (firstError == null && channel.isActive()) {
       channel.pipeline().remove(this);
-      TlsContexts.closeAtExpiry(channel, peer.validity);
+      contexts.closeWhenInvalid(channel, peer.chain, peer.validity);
       onAuthenticated.accept(peer);
       ChannelHandlerContext context = channel.pipeline().context(SslHandler.class);
       while (context != null && !heldInput.isEmpty()) {

@@ -5,6 +5,7 @@ import io.puffinwal.runtime.transport.TlsFiles;
 import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
+import java.security.GeneralSecurityException;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -87,12 +88,34 @@ public final class SecurityRules {
         .filter(authority -> clusterKeys.contains(authority.getPublicKey()))
         .map(X509Certificate::getSubjectX500Principal)
         .findFirst()
+        .or(() -> findSigningAuthority(zooKeeper, cluster))
+        .or(() -> findSigningAuthority(cluster, zooKeeper))
         .or(() -> findTrustedIssuer(zooKeeper, cluster))
         .or(() -> findTrustedIssuer(cluster, zooKeeper))
         .map(
             authority ->
                 "The authority '%s' serves both tls and zookeeper.tls, so the certificates of applications can reach ZooKeeper. Issue the certificates for ZooKeeper from a separate authority, and remove each authority from the other's trusted file"
                     .formatted(authority));
+  }
+
+  /** A caller can present the signed authority as an intermediate of its chain. */
+  private static Optional<X500Principal> findSigningAuthority(
+      TlsMaterial signers, TlsMaterial other) {
+    return signers.trustedCertificates().stream()
+        .filter(
+            signer ->
+                other.trustedCertificates().stream().anyMatch(signed -> isSignedBy(signed, signer)))
+        .map(X509Certificate::getSubjectX500Principal)
+        .findFirst();
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate signer) {
+    try {
+      certificate.verify(signer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 
   private static Optional<X500Principal> findTrustedIssuer(TlsMaterial holder, TlsMaterial other) {

@@ -1,11 +1,12 @@
 package io.puffinwal.server.metadata;
 
+import io.puffinwal.runtime.transport.PeerCheck;
 import io.puffinwal.runtime.transport.PeerTrustManager;
+import io.puffinwal.runtime.transport.TlsFiles;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -17,15 +18,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Closes each connection that its delegate has accepted once the peer's certificate chain expires.
- * ZooKeeper exposes its sockets and engines only to the trust manager. Thread-safe.
+ * Closes each connection that it has accepted once its {@link PeerCheck} fails. ZooKeeper exposes
+ * its sockets and engines only to the trust manager. Thread-safe.
  */
 final class ExpiringTrustManager extends X509ExtendedTrustManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExpiringTrustManager.class);
   private static final long CHECK_INTERVAL_SECONDS = 1;
 
   /** The keys are sockets and engines, and weak because nothing reports their closure. */
-  private static final Map<Object, Instant> EXPIRY_BY_CONNECTION = new WeakHashMap<>();
+  private static final Map<Object, PeerCheck> CHECK_BY_CONNECTION = new WeakHashMap<>();
 
   static {
     var _ =
@@ -39,9 +40,11 @@ final class ExpiringTrustManager extends X509ExtendedTrustManager {
   }
 
   private final PeerTrustManager delegate;
+  private final TlsFiles files;
 
-  ExpiringTrustManager(PeerTrustManager delegate) {
-    this.delegate = delegate;
+  ExpiringTrustManager(TlsFiles files) {
+    this.files = files;
+    delegate = new PeerTrustManager(() -> files.getMaterial().trustedCertificates());
   }
 
   @Override
@@ -90,18 +93,16 @@ final class ExpiringTrustManager extends X509ExtendedTrustManager {
   }
 
   private void addConnection(Object connection, X509Certificate[] chain) {
-    Instant expiry = delegate.getPathValidity(List.of(chain)).notAfter();
     synchronized (ExpiringTrustManager.class) {
-      EXPIRY_BY_CONNECTION.put(connection, expiry);
+      CHECK_BY_CONNECTION.put(connection, new PeerCheck(files, List.of(chain)));
     }
   }
 
   private static synchronized void closeExpiredConnections() {
-    Instant now = Instant.now();
-    for (var entries = EXPIRY_BY_CONNECTION.entrySet().iterator(); entries.hasNext(); ) {
-      Map.Entry<Object, Instant> entry = entries.next();
+    for (var entries = CHECK_BY_CONNECTION.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Object, PeerCheck> entry = entries.next();
       Object connection = entry.getKey();
-      if (now.isAfter(entry.getValue())) {
+      if (!entry.getValue().isValid()) {
         entries.remove();
         // Closing a socket waits for a blocked write.
         Thread.startVirtualThread(() -> closeConnection(connection));
@@ -120,7 +121,7 @@ final class ExpiringTrustManager extends X509ExtendedTrustManager {
       }
     } catch (IOException e) {
       // An engine always reports that the peer has not sent its close_notify.
-      LOGGER.debug("Closed a connection whose peer certificate has expired", e);
+      LOGGER.debug("Closed a connection whose peer certificate has expired or is not trusted", e);
     }
   }
 }

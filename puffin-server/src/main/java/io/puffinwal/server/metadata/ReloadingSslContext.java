@@ -1,6 +1,5 @@
 package io.puffinwal.server.metadata;
 
-import io.puffinwal.runtime.transport.PeerTrustManager;
 import io.puffinwal.runtime.transport.TlsFiles;
 import io.puffinwal.runtime.transport.TlsMaterial;
 import java.io.IOException;
@@ -80,9 +79,7 @@ public final class ReloadingSslContext extends SSLContext {
         SSLContext context = SSLContext.getInstance(PROTOCOL);
         context.init(
             createKeyManagers(material),
-            new TrustManager[] {
-              new ExpiringTrustManager(new PeerTrustManager(material::trustedCertificates))
-            },
+            new TrustManager[] {new ExpiringTrustManager(files)},
             null);
         return context;
       } catch (GeneralSecurityException | IOException e) {

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,8 +103,11 @@ final class AdminServer implements AutoCloseable {
           .addListener(
               result -> {
                 if (result.isSuccess() && identifyCaller(channel) instanceof Caller.Authenticated) {
-                  TlsContexts.closeAtExpiry(
-                      channel, material.getPeerValidity(handler.engine().getSession()));
+                  SSLSession session = handler.engine().getSession();
+                  tls.closeWhenInvalid(
+                      channel,
+                      TlsContexts.getPeerChain(session),
+                      material.getPeerValidity(session));
                 }
               });
       channel.pipeline().addLast(handler);

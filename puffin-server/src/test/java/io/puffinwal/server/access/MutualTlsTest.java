@@ -363,6 +363,27 @@ class MutualTlsTest {
   }
 
   @Test
+  void removedAuthorityLosesOnlyItsOwnConnections() throws Exception {
+    TlsSettings foreign = foreignAuthority.issueCertificate("ledger", List.of());
+    Path trustedFile = directory.resolve("trusted.crt");
+    String ownAuthority = Files.readString(nodeTls.trustedCertificatesFile());
+    Files.writeString(
+        trustedFile, ownAuthority + Files.readString(foreign.trustedCertificatesFile()));
+    String address =
+        startServer(
+            new TlsSettings(nodeTls.certificateFile(), nodeTls.privateKeyFile(), trustedFile));
+    var ownClose = connectUntilClose(startRuntime(clientTls), address);
+    var foreignClose = connectUntilClose(startRuntime(trustOwnAuthority(foreign)), address);
+    waitUntil(() -> acceptedCount.get() == 2);
+
+    Files.writeString(trustedFile, ownAuthority);
+
+    foreignClose.get();
+    assertThat(sendRequest(clientTls, address)).isEqualTo("principal=ledger");
+    assertThat(ownClose).isNotDone();
+  }
+
+  @Test
   void keepsCertificateWhileFileIsInvalidAndThenReloads() throws Exception {
     String address = startServer(nodeTls);
     var contexts = runtimes.getFirst().getTlsContexts();

@@ -12,6 +12,7 @@ import io.puffinwal.runtime.transport.PeerTrustManager;
 import io.puffinwal.runtime.transport.TlsFiles;
 import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.runtime.transport.TlsSettings;
+import io.puffinwal.server.config.SecurityRules;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -94,6 +95,21 @@ class TlsFilesTest {
     writeFiles(settings, signKeys(generateKeys("EC", 521), HOST, root, -1, 1), root);
 
     assertThatThrownBy(this::connectToSelf).hasMessageContainingAll("tls.crt", "P-256 or P-384");
+  }
+
+  @Test
+  void refusesAnAuthorityThatZooKeepersRootHasSigned() throws Exception {
+    TlsSettings zooKeeper = createSettings(Files.createDirectory(directory.resolve("zookeeper")));
+    Identity zooKeeperIssuer = issueIdentity("zookeeper", root, -10, 50);
+    writeFiles(zooKeeper, issueIdentity(HOST, zooKeeperIssuer, -10, 90), zooKeeperIssuer);
+    Files.writeString(settings.certificateFile(), formatPem(leaf.certificate));
+    Files.writeString(settings.trustedCertificatesFile(), formatPem(intermediate.certificate));
+
+    assertThatThrownBy(
+            () ->
+                SecurityRules.keepAuthoritiesSeparate(
+                    new TlsFiles(settings), new TlsFiles(zooKeeper)))
+        .hasMessageContaining("'CN=root' serves both");
   }
 
   @Test

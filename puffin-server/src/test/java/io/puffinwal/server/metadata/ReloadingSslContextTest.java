@@ -7,9 +7,11 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.puffinwal.runtime.transport.TlsFiles;
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.CertificateAuthority;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,6 +25,7 @@ import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
@@ -62,6 +65,35 @@ class ReloadingSslContextTest {
     assertThat(validEngines).noneMatch(SSLEngine::isInboundDone);
     toExpiringServer.getLast().close();
     fromExpiringClient.getFirst().close();
+  }
+
+  @Test
+  @Timeout(120)
+  void closesEachConnectionOfARemovedAuthority(@TempDir Path directory) throws Exception {
+    List<String> hosts = List.of("localhost");
+    TlsSettings own =
+        CertificateAuthority.openOrCreate(directory.resolve("own")).issueCertificate("own", hosts);
+    TlsSettings old =
+        CertificateAuthority.openOrCreate(directory.resolve("old")).issueCertificate("old", hosts);
+    String ownAuthority = Files.readString(own.trustedCertificatesFile());
+    String bundle = ownAuthority + Files.readString(old.trustedCertificatesFile());
+    Files.writeString(own.trustedCertificatesFile(), bundle);
+    Files.writeString(old.trustedCertificatesFile(), bundle);
+    var serverFiles = new TlsFiles(own);
+    var server = new ReloadingSslContext(serverFiles);
+    var oldClient = new ReloadingSslContext(new TlsFiles(old));
+    List<SSLEngine> ownEngines = connectEngines(server, server);
+    SSLEngine serverEngine = connectEngines(oldClient, server).getLast();
+    List<SSLSocket> sockets = connectSockets(oldClient, server);
+
+    Files.writeString(own.trustedCertificatesFile(), ownAuthority);
+    serverFiles.reloadFiles();
+
+    while (!serverEngine.isInboundDone() || !sockets.getLast().isClosed()) {
+      Thread.sleep(20);
+    }
+    assertThat(ownEngines).noneMatch(SSLEngine::isInboundDone);
+    sockets.getFirst().close();
   }
 
   /** Returns the client's and the server's engine after their handshake. */

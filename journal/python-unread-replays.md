@@ -1,0 +1,9 @@
+# Unread replays filled Python's memory
+
+Topic: client. Date: 2027-01-10. Result: Each stream has a fixed window of 256 KiB.
+
+Found by an independent tester of 0.4.0 (a model): find 14 of the gateway tests, `stalled-replays-fill-python-memory`.
+
+gRPC's bandwidth probes enlarged every stream's window, so 80 unread replays buffered over 512 MiB. The probes are now off. The gateway runs beside its application, where a small window costs little.
+
+Test: `test_unread_replays_buffer_little` in `test_interruptions.py`.
