@@ -146,7 +146,7 @@ public final class Backup {
               long firstSequence = view.getFirstSequence(logName, tail);
               long sequence =
                   Math.clamp(
-                      view.findSequenceAfter(logName, time.toEpochMilli() - 1),
+                      view.findSequenceAfter(logName, firstSequence, time.toEpochMilli() - 1),
                       firstSequence,
                       tail.getEndSequence());
               if (firstSequence > 0

@@ -10,6 +10,7 @@ import io.puffinwal.backup.read.RunVerifier;
 import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.backup.read.ShardVerifier;
 import io.puffinwal.backup.read.ShardView;
+import io.puffinwal.backup.read.StateHasher;
 import io.puffinwal.backup.store.DamagedObjectException;
 import io.puffinwal.backup.store.ObjectStore;
 import io.puffinwal.client.LogRecord;
@@ -103,8 +104,23 @@ final class BackupVerifier {
   private Verification verifyHeads(List<HeadHash> earlierHeads, @Nullable Duration retention)
       throws IOException {
     long watermarkMillis = TimeRange.readRange(shards).watermarkMillis();
-    long expiryMillis = Collections.max(ShardReader.queryAll(shards, ShardView::getExpiryMillis));
-    // No hash covers a base, so a forger could pass off a rewritten history as an expired one.
+    List<HeadHash> changedHeads = new ArrayList<>();
+    for (HeadHash head : earlierHeads) {
+      if (head.watermarkMillis() <= watermarkMillis
+          && !computeHead(head.watermarkMillis(), /* coversState= */ false).equals(head)
+          && !computeHead(head.watermarkMillis(), /* coversState= */ true).equals(head)) {
+        changedHeads.add(head);
+      }
+    }
+    HeadHash newHead =
+        watermarkMillis == 0
+            ? null
+            : computeHead(
+                watermarkMillis, /* coversState= */ retention != null || readExpiryMillis() > 0);
+    // An expiry during those computations invalidates the hashes that it has passed.
+    long expiryMillis = readExpiryMillis();
+    // No upload's hash covers a base, so a forger could pass off a rewritten history as an expired
+    // one.
     if (!earlierHeads.isEmpty() && expiryMillis > computeHorizonMillis(retention)) {
       problems.add(
           "History has expired that the stated retention would have kept: expiryTime=%s retention=%s"
@@ -120,16 +136,20 @@ final class BackupVerifier {
         problems.add(
             "Retention has removed the history of the head hash: head=%s expiryTime=%s"
                 .formatted(head, Instant.ofEpochMilli(expiryMillis)));
-      } else if (!computeHead(head.watermarkMillis()).equals(head)) {
+      } else if (changedHeads.contains(head)) {
         problems.add("The history differs from the head hash: head=" + head);
       }
     }
     return new Verification(
         timeline.number(),
         problems,
-        problems.isEmpty() && watermarkMillis > expiryMillis ? computeHead(watermarkMillis) : null,
+        problems.isEmpty() && watermarkMillis > expiryMillis ? newHead : null,
         expiryMillis == 0 ? null : Instant.ofEpochMilli(expiryMillis),
         lateSequencesByLogName);
+  }
+
+  private long readExpiryMillis() throws IOException {
+    return Collections.max(ShardReader.queryAll(shards, ShardView::getExpiryMillis));
   }
 
   /** Lists the shards again, because a query may have moved to a view with a later expiry. */
@@ -144,9 +164,21 @@ final class BackupVerifier {
         0, Math.min(watermarkMillis, System.currentTimeMillis()) - retention.toMillis());
   }
 
-  private HeadHash computeHead(long watermarkMillis) throws IOException {
+  /**
+   * Without retention, the uploads' hashes cover everything. With {@code coversState}, the result
+   * also covers the records that an expiry keeps, and reads them again.
+   */
+  private HeadHash computeHead(long watermarkMillis, boolean coversState) throws IOException {
     MessageDigest digest = Sha256.createDigest();
-    ShardReader.queryAll(shards, view -> view.findUploadsAround(watermarkMillis).getLast().hash())
+    ConcurrentRequests.mapAll(
+            store,
+            shards,
+            MAX_CONCURRENCY,
+            shard ->
+                coversState
+                    ? StateHasher.computeHash(shard, watermarkMillis)
+                    : shard.runQuery(
+                        view -> view.findUploadsAround(watermarkMillis).getLast().hash()))
         .forEach(hash -> digest.update(hash.getBytes(US_ASCII)));
     return new HeadHash(
         timeline.number(), watermarkMillis, HexFormat.of().formatHex(digest.digest()));

@@ -3,8 +3,10 @@ package io.puffinwal.backup;
 import static java.util.stream.Collectors.partitioningBy;
 
 import io.puffinwal.backup.upload.SourceCluster;
+import io.puffinwal.client.ClusterTime;
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerDescription;
+import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.PuffinClient;
@@ -36,6 +38,18 @@ record ClientSource(
   @Override
   public CompletableFuture<List<ConsumerCursor>> listLogCursors(String logName) {
     return client.listLogCursors(logName);
+  }
+
+  @Override
+  public CompletableFuture<Long> readCommittedSequence(String logName) {
+    ConsumerInfo consumer =
+        LogSelection.isSnapshotLog(logName) ? snapshots.getInfo() : logs.getInfo();
+    return client.readCommittedSequence(consumer.name(), logName);
+  }
+
+  @Override
+  public CompletableFuture<Long> readLatestMillis() {
+    return client.readClusterTime().thenApply(ClusterTime::computeLatestMillis);
   }
 
   /** A consumer repeats a commit that has timed out, and its poll reports any other failure. */

@@ -7,7 +7,9 @@ import java.util.regex.Pattern;
 /**
  * Fixes the history of a timeline through one watermark. Compaction does not change it.
  *
- * @param sha256 in hexadecimal, of the hash of each shard's first upload that reached the watermark
+ * @param sha256 in hexadecimal, of the hash of each shard's first upload that reached the
+ *     watermark. With retention, it also covers the logs and their untruncated records at the
+ *     watermark
  */
 public record HeadHash(int timeline, long watermarkMillis, String sha256) {
   private static final Pattern TEXT = Pattern.compile("([0-9]{1,6})-([0-9]{1,18})-([0-9a-f]{64})");

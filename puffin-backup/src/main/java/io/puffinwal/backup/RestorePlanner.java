@@ -2,8 +2,7 @@ package io.puffinwal.backup;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.puffinwal.backup.format.LogTail;
-import io.puffinwal.backup.format.LogVersion;
+import io.puffinwal.backup.LogPlanner.PlannedLog;
 import io.puffinwal.backup.format.StoredConsumer;
 import io.puffinwal.backup.format.UploadSummary;
 import io.puffinwal.backup.read.ConcurrentRequests;
@@ -12,7 +11,6 @@ import io.puffinwal.backup.read.PartChecker;
 import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.backup.read.ShardView;
 import io.puffinwal.restore.SourceConsumer;
-import io.puffinwal.restore.SourceLog;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -34,8 +32,6 @@ final class RestorePlanner {
   private static final int SHARD_CONCURRENCY = 2;
 
   private static final int LOG_CONCURRENCY = 32;
-
-  private record PlannedLog(SourceLog log, Map<String, Long> cursorsByConsumerName) {}
 
   private final long timeMillis;
   private final String logPrefix;
@@ -80,8 +76,8 @@ final class RestorePlanner {
     // Retention may have advanced meanwhile.
     checkTime(TimeRange.readRange(shards), timeMillis);
     Set<String> digests =
-        logs.stream().map(log -> LogSelection.computeDigest(log.log.name())).collect(toSet());
-    logs.removeIf(planned -> planner.isForeignSnapshotLog(planned.log.name(), digests));
+        logs.stream().map(log -> LogSelection.computeDigest(log.log().name())).collect(toSet());
+    logs.removeIf(planned -> planner.isForeignSnapshotLog(planned.log().name(), digests));
     Map<String, SourceConsumer> consumersByName = new TreeMap<>();
     planner.consumers.forEach(
         last -> consumersByName.put(last.name(), describeConsumer(last, logs)));
@@ -89,7 +85,12 @@ final class RestorePlanner {
         shards,
         Instant.ofEpochMilli(timeMillis),
         logs.stream().map(PlannedLog::log).toList(),
-        List.copyOf(consumersByName.values()));
+        List.copyOf(consumersByName.values()),
+        logs.stream()
+            .filter(PlannedLog::hasFutureChange)
+            .map(planned -> planned.log().name())
+            .sorted()
+            .toList());
   }
 
   /** A restore that ends before a gap loses the later records, so the caller must name its time. */
@@ -164,65 +165,15 @@ final class RestorePlanner {
   }
 
   private List<PlannedLog> planShard(ShardView view) throws IOException {
-    Map<String, LogTail> tails = new TreeMap<>(view.readLastTails());
-    tails.keySet().removeIf(name -> !maySelectLog(name));
-    // No later upload may change a version at that time, whatever times it states.
-    long lastUploadNumber = view.findUploadNumber(timeMillis);
+    var planner = new LogPlanner(view, timeMillis, consumers);
     List<PlannedLog> logs =
         ConcurrentRequests.mapAll(
             view.getShard().store(),
-            tails.entrySet(),
+            planner.listLogNames().stream().filter(this::maySelectLog).toList(),
             LOG_CONCURRENCY,
-            log -> planLog(view, lastUploadNumber, log.getKey(), log.getValue()));
+            planner::planLog);
     PartChecker.checkParts(view, logs.stream().map(PlannedLog::log).toList());
     return logs;
-  }
-
-  private PlannedLog planLog(ShardView view, long lastUploadNumber, String name, LogTail tail)
-      throws IOException {
-    long storedSequence = view.getFirstSequence(name, tail);
-    long endSequence =
-        Math.clamp(view.findSequenceAfter(name, timeMillis), storedSequence, tail.getEndSequence());
-    LogVersion version = view.findVersion(name, timeMillis, lastUploadNumber);
-    if (version == null && endSequence == storedSequence) {
-      // The log was created later. A deleted one at sequence 0 keeps its tokens fenced.
-      LogVersion last = tail.version();
-      return new PlannedLog(
-          new SourceLog(name, 0, 0, 0, /* isDeleted= */ true, last.epoch(), last.tokenOffset(), 0),
-          Map.of());
-    }
-    long truncationPoint = Math.clamp(getTruncationPoint(version), storedSequence, endSequence);
-    // The records of a log that was created again can be dated before that version.
-    boolean isDeleted = version != null && version.isDeleted() && truncationPoint == endSequence;
-    Map<String, Long> cursors = new HashMap<>();
-    for (StoredConsumer consumer : consumers) {
-      if (consumer.holdsVersion(name, version) && !isDeleted) {
-        Long cursor = version == null ? null : version.cursors().get(consumer.id());
-        // R26: a consumer may skip only what was truncated before its registration.
-        cursor =
-            cursor != null
-                ? cursor
-                : getTruncationPoint(
-                    view.findVersion(name, consumer.absenceMillis(), lastUploadNumber));
-        cursors.merge(consumer.name(), Math.clamp(cursor, storedSequence, endSequence), Math::min);
-      }
-    }
-    return new PlannedLog(
-        new SourceLog(
-            name,
-            cursors.values().stream().reduce(truncationPoint, Math::min),
-            truncationPoint,
-            endSequence,
-            isDeleted,
-            // Tokens that were granted after the time stay fenced too.
-            tail.version().epoch(),
-            tail.version().tokenOffset(),
-            Math.min(timeMillis, tail.lastRecord().timestampMillis())),
-        cursors);
-  }
-
-  private static long getTruncationPoint(@Nullable LogVersion version) {
-    return version == null ? 0 : version.truncationPoint();
   }
 
   private boolean maySelectLog(String name) {
@@ -239,9 +190,9 @@ final class RestorePlanner {
   private static SourceConsumer describeConsumer(StoredConsumer consumer, List<PlannedLog> logs) {
     Map<String, Long> cursors = new HashMap<>();
     for (PlannedLog planned : logs) {
-      Long cursor = planned.cursorsByConsumerName.get(consumer.name());
+      Long cursor = planned.cursorsByConsumerName().get(consumer.name());
       if (cursor != null) {
-        cursors.put(planned.log.name(), cursor);
+        cursors.put(planned.log().name(), cursor);
       }
     }
     // Release 0.4.0 stored no flags, so only its cursors show that a consumer held internal logs.

@@ -23,22 +23,34 @@ public final class RestorePoint implements RestoreSource {
   private final Instant time;
   private final List<SourceLog> logs;
   private final List<SourceConsumer> consumers;
+  private final List<String> logsWithFutureChanges;
   private final LongAdder readRecordCount = new LongAdder();
 
   RestorePoint(
       List<ShardReader> shards,
       Instant time,
       List<SourceLog> logs,
-      List<SourceConsumer> consumers) {
+      List<SourceConsumer> consumers,
+      List<String> logsWithFutureChanges) {
     this.shards = shards;
     this.time = time;
     this.logs = logs;
     this.consumers = consumers;
+    this.logsWithFutureChanges = logsWithFutureChanges;
   }
 
   /** Returns the time through which every log is complete. */
   public Instant getTime() {
     return time;
+  }
+
+  /**
+   * Returns the names of the logs with a change that the backup stored by this time, but dated far
+   * after it, as release 0.4.0 did after a clock jump. Each may lack truncations, a deletion, a new
+   * creation and cursors.
+   */
+  public List<String> listLogsWithFutureChanges() {
+    return logsWithFutureChanges;
   }
 
   /** Returns the number of records that a restore has compared or appended so far. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.backup.compact.Compactor;
+import io.puffinwal.backup.format.RunId;
 import io.puffinwal.backup.format.Shard;
 import io.puffinwal.backup.format.Timeline;
 import io.puffinwal.backup.store.ObjectStore;
@@ -258,9 +259,8 @@ class BackupInstanceTest {
     assertThat(readSequences("ledger/0")).containsExactly(0L, 1L, 2L, 3L);
   }
 
-  /** A limit that docs/operate/backup.md states. */
   @Test
-  void rollbackOfTheStoreGoesUndetectedIfItLostOnlyADeletedLog() throws Exception {
+  void instanceStopsAfterARollbackOfTheStoreThatLostOnlyADeletedLog() throws Exception {
     BackupInstance first = startInstance("ledger/", null);
     waitForWatermark();
     first.close();
@@ -271,12 +271,49 @@ class BackupInstanceTest {
     second.close();
     restoreStore(olderCopy);
 
-    startInstance("ledger/", null);
-    appendRecords("ledger/later", 1);
-    waitForWatermark();
+    assertThatThrownBy(() -> startInstance("ledger/", null).waitForTermination().join())
+        .hasMessageContainingAll("log=ledger/deleted sequences=[0,2)", "--timeline 2");
+  }
 
-    assertThat(describeLogs("")).containsExactly("ledger/deleted deleted", "ledger/later [0,1) 1");
-    assertThat(readSequences("ledger/deleted")).isEmpty();
+  @Test
+  void runningInstanceStopsAtAMissingUploadAndDoesNotStartAgain() throws Exception {
+    Timeline timeline =
+        new Timeline(
+                1,
+                UUID.randomUUID(),
+                cluster.getClusterId(),
+                "ledger/",
+                LogSelection.SNAPSHOT_ROOT,
+                8,
+                16)
+            .createTimeline(store);
+    var shard = new Shard(store, timeline, 0);
+    String lostKey = shard.getKey(new RunId(1, 1));
+    store.beforeCreation =
+        key -> {
+          if (key.equals(shard.getKey(new RunId(4, 4)))) {
+            store.objects.remove(lostKey);
+          }
+        };
+
+    assertThatThrownBy(() -> startInstance("ledger/", null).waitForTermination().join())
+        .hasMessageContainingAll(lostKey, "--timeline 2");
+    assertThatThrownBy(() -> startInstance("ledger/", null))
+        .hasMessageContainingAll(lostKey, "--timeline 2");
+  }
+
+  @Test
+  void nextTimelineDropsTheConsumersOfOneThatHasLostItsDescription() throws Exception {
+    BackupInstance first = startInstance("ledger/", null);
+    waitUntil(() -> first.getMetrics().uploadCount() > 0);
+    first.close();
+    store.objects.remove("timelines/000001");
+
+    BackupInstance next = startInstance("ledger/", 2);
+
+    assertThat(client.listConsumers().join())
+        .map(ConsumerInfo::name)
+        .isEqualTo(next.getConsumerNames());
   }
 
   private void restoreStore(Map<String, byte[]> objects) {

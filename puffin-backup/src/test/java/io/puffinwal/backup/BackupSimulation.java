@@ -4,11 +4,16 @@ import static io.puffinwal.backup.ModelCluster.SHARD_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.backup.compact.Compactor;
+import io.puffinwal.backup.format.LogTail;
 import io.puffinwal.backup.format.Shard;
 import io.puffinwal.backup.format.Timeline;
+import io.puffinwal.backup.read.BrokenChainException;
 import io.puffinwal.backup.read.Catalog;
 import io.puffinwal.backup.read.ManifestCache;
+import io.puffinwal.backup.read.Receipts;
 import io.puffinwal.backup.read.ShardReader;
+import io.puffinwal.backup.read.ShardView;
+import io.puffinwal.backup.store.DamagedObjectException;
 import io.puffinwal.backup.upload.DiscontinuityException;
 import io.puffinwal.backup.upload.ShardUploader;
 import io.puffinwal.backup.upload.StaleUploadException;
@@ -16,8 +21,11 @@ import io.puffinwal.client.ConsumerEvent;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -32,13 +40,16 @@ final class BackupSimulation {
 
   /** One instance's assignment of one shard. Several exist at once, as after a takeover. */
   private final class Uploader {
+    final int shardIndex;
     final ShardUploader uploader;
     final ModelStream stream;
     final List<ConsumerEvent> events = new ArrayList<>();
+    final Queue<List<ConsumerEvent>> backlog = new ArrayDeque<>();
     long resumeMillis;
     boolean isInRequest;
 
     Uploader(Shard shard) {
+      shardIndex = shard.index();
       uploader = new ShardUploader(shard, cluster);
       stream = new ModelStream(cluster, random, shard.index());
     }
@@ -51,6 +62,9 @@ final class BackupSimulation {
   int staleUploadCount;
   int expiredRunCount;
 
+  /** Whether an uploader or a compactor has ended the timeline. */
+  boolean isStopped;
+
   private final Random random;
   private final Timeline timeline;
   private final List<List<Uploader>> uploadersByShard = new ArrayList<>();
@@ -61,9 +75,16 @@ final class BackupSimulation {
 
   private final Compactor.Limits limits;
   private final long retentionMillis;
+  private final boolean hasBacklogs;
+  private final ReceiptWriter receipts;
+
+  /** Without receipts, only the cluster's cursors can prove the loss of a chain's end. */
+  private final boolean writesReceipts;
+
   private int pauseRarity;
   private int pauseDepth;
   private int stepCount;
+  private boolean hasLostObjects;
 
   BackupSimulation(long seed) throws IOException {
     random = new Random(new Random(seed).nextLong());
@@ -83,12 +104,67 @@ final class BackupSimulation {
     shards =
         IntStream.range(0, SHARD_COUNT).mapToObj(at -> new Shard(store, timeline, at)).toList();
     shards.forEach(_ -> uploadersByShard.add(new ArrayList<>()));
+    receipts = new ReceiptWriter(store, timeline);
+    hasBacklogs = seed % 3 == 0;
+    cluster.datesLogsInFuture = seed % 5 < 2;
+    writesReceipts = seed % 2 == 0;
     limits = new Compactor.Limits(200 + random.nextInt(3000), random.nextInt(20_000));
     retentionMillis = random.nextBoolean() ? 0 : 2000 + random.nextInt(20_000);
   }
 
   /** Runs with faults, and then without until the backup is complete and compacted. */
   void runSimulation() throws IOException {
+    startBackup();
+    runSteps(STEP_COUNT);
+    finishBackup();
+  }
+
+  /**
+   * Like {@link #runSimulation}, but the store loses objects once. No restore may be wrong, and
+   * unless the backup stops or a verification fails, the store must have every record in the end.
+   */
+  void runWithLoss() throws IOException {
+    startBackup();
+    runSteps(random.nextInt(random.nextBoolean() ? 30 : 600));
+    Map<String, byte[]> olderCopy = Map.copyOf(store.objects);
+    runSteps(stepCount + random.nextInt(random.nextBoolean() ? 100 : 600));
+    loseObjects(olderCopy);
+    runSteps(stepCount + 400);
+    try {
+      if (!isStopped) {
+        finishBackup();
+      }
+    } catch (DamagedObjectException e) {
+      isStopped |= e instanceof BrokenChainException;
+      assertThat(verifyObjects(List.of()).problems()).as("failure=%s", e).isNotEmpty();
+    }
+  }
+
+  private void loseObjects(Map<String, byte[]> olderCopy) {
+    hasLostObjects = true;
+    heads.clear();
+    String uploadDirectory = shards.get(random.nextInt(SHARD_COUNT)).getUploadDirectory();
+    String shardDirectory = uploadDirectory.replace("uploads/", "");
+    List<String> keys =
+        store.objects.keySet().stream().filter(key -> key.startsWith(shardDirectory)).toList();
+    switch (random.nextInt(4)) {
+      case 0 -> keys.forEach(store.objects::remove);
+      case 1 ->
+          keys.stream()
+              .skip(random.nextInt(keys.size() + 1))
+              .limit(1)
+              .forEach(store.objects::remove);
+      default -> {
+        store.objects.clear();
+        store.objects.putAll(olderCopy);
+      }
+    }
+    if (random.nextBoolean()) {
+      uploadersByShard.forEach(List::clear);
+    }
+  }
+
+  private void startBackup() {
     for (int count = random.nextInt(2) * random.nextInt(500); count > 0; count--) {
       cluster.advanceTime();
       cluster.runApplication();
@@ -96,21 +172,23 @@ final class BackupSimulation {
     cluster.registerBackup();
     store.failureRate = random.nextInt(4) * 0.004;
     pauseRarity = 100 + random.nextInt(1500);
-    while (stepCount < STEP_COUNT) {
+  }
+
+  private void runSteps(int endCount) {
+    while (stepCount < endCount && !isStopped) {
       runStep();
     }
     if (!failures.isEmpty()) {
       throw new AssertionError(failures.getFirst());
     }
-    store.failureRate = 0;
-    pauseRarity = 0;
-    cluster.hasFaults = false;
-    finishBackup();
   }
 
-  List<ShardReader> openShards() {
+  List<ShardReader> openShards() throws IOException {
     var cache = new ManifestCache();
-    return shards.stream().map(shard -> new ShardReader(shard, cache)).toList();
+    Receipts counts = Receipts.readReceipts(store, timeline);
+    return shards.stream()
+        .map(shard -> new ShardReader(shard, cache).reopenWithReceipts(counts))
+        .toList();
   }
 
   Verification verifyObjects(List<HeadHash> earlierHeads) throws IOException {
@@ -146,9 +224,12 @@ final class BackupSimulation {
         checkRandomRestore();
       } else if (choice < 108) {
         checkObjects();
+      } else if (choice < 110 && pauseDepth == 0 && writesReceipts) {
+        receipts.writeReceipt();
       }
     } catch (IOException e) {
-      if (!FaultyStore.FAILURE_MESSAGE.equals(e.getMessage())) {
+      boolean isLoss = hasLostObjects && e instanceof DamagedObjectException;
+      if (!isLoss && !FaultyStore.FAILURE_MESSAGE.equals(e.getMessage())) {
         failures.add(e);
       }
     } catch (RuntimeException | AssertionError e) {
@@ -185,14 +266,23 @@ final class BackupSimulation {
       throws IOException, StaleUploadException {
     uploader.isInRequest = true;
     try {
-      uploader.events.addAll(uploader.stream.pollEvents());
-      uploader.uploader.uploadEvents(uploader.events);
+      uploader.backlog.add(uploader.stream.pollEvents());
+      if (hasBacklogs && cluster.hasFaults && random.nextInt(3) == 0) {
+        return;
+      }
+      // The oldest events go first, so the progress lags behind the cluster's other responses.
+      uploader.events.addAll(uploader.backlog.remove());
+      receipts.recordUpload(
+          uploader.shardIndex, uploader.uploader.uploadEvents(uploader.events).number());
       uploader.events.clear();
       if (commitsCursors) {
         uploader.uploader.commitCursors();
       }
     } catch (DiscontinuityException e) {
-      throw new AssertionError("The cluster has lost no record.", e);
+      if (!hasLostObjects) {
+        throw new AssertionError("The store has lost no object.", e);
+      }
+      isStopped = true;
     } finally {
       uploader.isInRequest = false;
     }
@@ -211,7 +301,8 @@ final class BackupSimulation {
   }
 
   private void checkRandomRestore() throws IOException {
-    TimeRange range = TimeRange.readRange(openShards());
+    TimeRange range =
+        TimeRange.readRange(openShards().stream().map(ShardReader::reopenBeforeGap).toList());
     if (!range.isEmpty()) {
       long earliestMillis = Math.max(range.earliestMillis(), range.watermarkMillis() - 30_000);
       checkRestore(
@@ -224,15 +315,21 @@ final class BackupSimulation {
   }
 
   private void checkRestore(long timeMillis) throws IOException {
+    RestorePoint point = null;
     try {
-      RestorePoint point =
-          RestorePlanner.planRestore(openShards(), Instant.ofEpochMilli(timeMillis), "");
+      point = RestorePlanner.planRestore(openShards(), Instant.ofEpochMilli(timeMillis), "");
       new RestoreOracle(cluster, point).checkRestore();
       checkedRestoreCount++;
     } catch (IOException | BackupException e) {
+      if (hasLostObjects && point == null) {
+        return;
+      }
       // A paused restore may fail, but only if its time has expired meanwhile.
       boolean reportsExpiry = String.valueOf(e.getMessage()).matches(".*(expired|starts after).*");
       if (!reportsExpiry || timeMillis >= TimeRange.readRange(openShards()).earliestMillis()) {
+        if (e instanceof DamagedObjectException) {
+          throw new AssertionError("A planned restore must not fail midway.", e);
+        }
         throw e;
       }
     }
@@ -240,6 +337,9 @@ final class BackupSimulation {
 
   private void checkObjects() throws IOException {
     Verification verification = verifyObjects(List.copyOf(heads));
+    if (hasLostObjects) {
+      return;
+    }
     assertThat(verification.problems())
         .allMatch(problem -> retentionMillis > 0 && problem.startsWith("Retention has removed"));
     if (verification.head() != null) {
@@ -250,6 +350,9 @@ final class BackupSimulation {
   }
 
   private void finishBackup() throws IOException {
+    store.failureRate = 0;
+    pauseRarity = 0;
+    cluster.hasFaults = false;
     long endMillis = cluster.nowMillis + 20_000;
     for (int count = 0; count < 100; count++) {
       store.applyDelayedWrite();
@@ -269,6 +372,9 @@ final class BackupSimulation {
           throw new AssertionError("The shard has one uploader.", e);
         }
       }
+      if (isStopped) {
+        return;
+      }
     }
     for (Shard shard : shards) {
       for (int count = 0; runCompactor(shard); count++) {
@@ -282,6 +388,11 @@ final class BackupSimulation {
     }
     for (ModelLog log : cluster.logs) {
       assertThat(Math.max(log.backupCursor, log.storedSequence)).isEqualTo(log.getEndSequence());
+      // The store has every record that was not truncated before the backup's registration.
+      LogTail tail = openShards().get(log.slot).runQuery(ShardView::readLastTails).get(log.name);
+      assertThat(tail == null ? log.getEndSequence() : tail.version().firstSequence())
+          .as("first sequence of log=%s", log.name)
+          .isLessThanOrEqualTo(log.truncationAtBackupStart);
     }
     checkObjects();
     checkRestore(TimeRange.readRange(openShards()).watermarkMillis());

@@ -241,9 +241,8 @@ class DataLossRulesTest extends ShardFixture {
     assertThat(point.listLogs()).extracting(SourceLog::endSequence).containsExactly(2L);
   }
 
-  /** A limit that docs/operate/backup.md states. */
   @Test
-  void restoreBeforeAMissingUploadFencesOnlyTheTokensBeforeThatUpload() throws Exception {
+  void restoreBeforeAMissingUploadFencesTheTokensAfterThatUpload() throws Exception {
     uploadRecords(uploader, 0, 1);
     for (long epoch : new long[] {5, 7, 9}) {
       long timeMillis = getTimestampMillis(epoch);
@@ -263,7 +262,7 @@ class DataLossRulesTest extends ShardFixture {
 
     assertThat(RestorePlanner.planRestore(shards, timeInEpochOne, "").listLogs())
         .extracting(SourceLog::endSequence, SourceLog::lastEpoch)
-        .containsExactly(tuple(1L, 5L));
+        .containsExactly(tuple(1L, 9L));
   }
 
   @Test

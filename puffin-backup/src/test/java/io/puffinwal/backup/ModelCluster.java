@@ -31,6 +31,7 @@ final class ModelCluster implements SourceCluster {
   static final long CLOCK_ERROR_MILLIS = 1600;
   static final String CONSUMER_NAME = "warehouse";
   private static final String SNAPSHOT_PREFIX = "_snapshots/group/";
+  private static final long CLOCK_JUMP_MILLIS = 1_000_000_000;
   private static final int SNAPSHOTTED_LOG_COUNT = 4;
   private static final List<String> LOG_NAMES =
       IntStream.iterate(0, index -> index + 1)
@@ -45,6 +46,9 @@ final class ModelCluster implements SourceCluster {
   long consumerRegistrationMillis = Long.MAX_VALUE;
   boolean isBackupRegistered;
   boolean hasFaults = true;
+
+  /** Whether the writers of the logs that get deleted may have a clock that is days ahead. */
+  boolean datesLogsInFuture;
 
   private final Random random;
   private final List<ModelLog> applicationLogs = new ArrayList<>();
@@ -93,7 +97,12 @@ final class ModelCluster implements SourceCluster {
       appendBatch(log, null, 1 + random.nextInt(3));
     } else if (choice < 55) {
       ModelLog debited = applicationLogs.get(random.nextInt(applicationLogs.size()));
-      appendBatch(log, new Cause(debited, debited.getEndSequence()), 1);
+      // A cause from the future would date its effect's log in the future too.
+      boolean isFuture =
+          debited.getEndSequence() > 0
+              && debited.entries.getLast().record().timestampMillis()
+                  > nowMillis + CLOCK_ERROR_MILLIS;
+      appendBatch(log, isFuture ? null : new Cause(debited, debited.getEndSequence()), 1);
     } else if (choice < 80) {
       removeRecords(log, /* startsSnapshot= */ choice < 63);
     } else if (choice < 90) {
@@ -125,6 +134,16 @@ final class ModelCluster implements SourceCluster {
   }
 
   @Override
+  public CompletableFuture<Long> readCommittedSequence(String logName) {
+    return completedFuture(getLog(logName).backupCursor);
+  }
+
+  @Override
+  public CompletableFuture<Long> readLatestMillis() {
+    return completedFuture(nowMillis);
+  }
+
+  @Override
   public void commitPages(List<LogPage> pages) {
     for (LogPage page : pages) {
       ModelLog log = getLog(page.logName());
@@ -145,6 +164,12 @@ final class ModelCluster implements SourceCluster {
       log.epoch++;
       log.creationMillis = Math.min(log.creationMillis, nowMillis);
       log.clockOffsetMillis = (random.nextInt(3) - 1) * CLOCK_ERROR_MILLIS;
+      if (datesLogsInFuture
+          && log.name.startsWith("ledger/")
+          && log.snapshotLog == null
+          && random.nextInt(4) == 0) {
+        log.clockOffsetMillis = CLOCK_JUMP_MILLIS;
+      }
     }
   }
 
@@ -175,6 +200,8 @@ final class ModelCluster implements SourceCluster {
           && (!hasConsumer() || getResumeSequence(log) == endSequence)) {
         log.deletedEpoch = log.epoch;
         log.deletedSequence = endSequence;
+        log.lastTimestampMillis = 0;
+        log.creationSequences.add(endSequence);
         log.storedSequence = endSequence;
         log.truncationsByTime.put(nowMillis, endSequence);
       }

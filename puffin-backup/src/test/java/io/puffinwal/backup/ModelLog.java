@@ -4,9 +4,11 @@ import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,9 @@ final class ModelLog {
   final Queue<Entry> pendingEntries = new ArrayDeque<>();
   final NavigableMap<Long, Long> truncationsByTime = new TreeMap<>();
   final NavigableMap<Long, Long> applicationCursorsByTime = new TreeMap<>();
+
+  /** The sequences at which the log has continued after a deletion. */
+  final Set<Long> creationSequences = new HashSet<>();
 
   /** Null unless this log has snapshots. */
   @Nullable ModelLog snapshotLog;

@@ -34,4 +34,22 @@ class RandomBackupTest {
     assertThat(staleUploadCount).isPositive();
     assertThat(expiredRunCount).isPositive();
   }
+
+  @Test
+  void backupStopsOrRestoresExactlyAfterTheStoreHasLostObjects() {
+    long firstSeed = Long.getLong("firstSeed", 0);
+    long seedCount = Long.getLong("seedCount", 200);
+    long stopCount = 0;
+    for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+      try {
+        var simulation = new BackupSimulation(seed);
+        simulation.runWithLoss();
+        stopCount += simulation.isStopped ? 1 : 0;
+      } catch (IOException | RuntimeException | AssertionError e) {
+        throw new AssertionError("seed=" + seed, e);
+      }
+    }
+    System.out.printf("stopCount=%d seedCount=%d%n", stopCount, seedCount);
+    assertThat(stopCount).isStrictlyBetween(0L, seedCount);
+  }
 }

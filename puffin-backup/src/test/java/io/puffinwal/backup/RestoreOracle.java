@@ -56,14 +56,20 @@ final class RestoreOracle {
         log.entries.stream()
             .filter(entry -> entry.record().timestampMillis() <= timeMillis)
             .filter(entry -> entry.commitMillis() < timeMillis + CLOCK_ERROR_MILLIS)
-            .count();
+            .mapToLong(entry -> entry.record().sequence() + 1)
+            .max()
+            .orElse(0);
     assertThat(getRestoredEnd(log))
         .as("end of log=%s at time=%d", log.name, timeMillis)
         .isGreaterThanOrEqualTo(expectedEnd);
   }
 
   private void checkRecords(ModelLog log, SourceLog restored) throws IOException {
-    assertThat(restored.truncationPoint())
+    // A record of the next creation takes the preceding deletion along.
+    boolean startsAtCreation =
+        restored.truncationPoint() < restored.endSequence()
+            && log.creationSequences.contains(restored.truncationPoint());
+    assertThat(startsAtCreation ? 0 : restored.truncationPoint())
         .as("truncation point of log=%s at time=%d", log.name, timeMillis)
         .isLessThanOrEqualTo(log.getTruncationPoint(timeMillis));
     assertThat(log.findBoundary(restored.firstSequence())).isEqualTo(restored.firstSequence());
@@ -114,6 +120,10 @@ final class RestoreOracle {
         Math.max(
             Math.max(log.getApplicationCursor(timeMillis), log.truncationAtBackupStart),
             log.getTruncationPoint(cluster.consumerRegistrationMillis));
+    if (log.creationSequences.contains(restored.firstSequence())
+        && restored.firstSequence() < restored.endSequence()) {
+      maxCursor = Math.max(maxCursor, restored.firstSequence());
+    }
     assertThat(consumer.cursorsByLogName().get(log.name))
         .as("cursor in log=%s at time=%d", log.name, timeMillis)
         .isBetween(restored.firstSequence(), maxCursor);

@@ -48,6 +48,7 @@ abstract class ShardFixture implements SourceCluster {
   final ShardUploader uploader = new ShardUploader(shard, this);
   final Compactor compactor = new Compactor(shard, new Compactor.Limits(1, Long.MAX_VALUE));
   long committedSequence;
+  long nowMillis;
 
   ShardFixture() {
     try {
@@ -65,6 +66,16 @@ abstract class ShardFixture implements SourceCluster {
   @Override
   public CompletableFuture<List<ConsumerCursor>> listLogCursors(String logName) {
     return completedFuture(List.of());
+  }
+
+  @Override
+  public CompletableFuture<Long> readCommittedSequence(String logName) {
+    return completedFuture(logName.equals(LOG_NAME) ? committedSequence : 0);
+  }
+
+  @Override
+  public CompletableFuture<Long> readLatestMillis() {
+    return completedFuture(nowMillis);
   }
 
   @Override

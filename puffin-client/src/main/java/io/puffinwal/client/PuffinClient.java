@@ -234,6 +234,18 @@ public interface PuffinClient extends AutoCloseable {
   CompletableFuture<List<ConsumerCursor>> listLogCursors(String logName);
 
   /**
+   * Returns the sequence after the last record that a consumer has committed in a log, or 0. Unlike
+   * {@link ConsumerCursor#sequence}, it excludes records that the consumer may skip, and it
+   * outlasts the log's deletion.
+   *
+   * @return the sequence; fails like {@link #listConsumerCursors} unless the consumer is registered
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default CompletableFuture<Long> readCommittedSequence(String consumerName, String logName) {
+    throw createUnsupportedException("readCommittedSequence");
+  }
+
+  /**
    * Removes a consumer and its cursors. Its running instances stop, and the nodes release the
    * records that it held. A call that fails may still take effect.
    *

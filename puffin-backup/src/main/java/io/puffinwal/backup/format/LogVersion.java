@@ -22,6 +22,9 @@ public record LogVersion(
     long firstSequence,
     long truncationPoint,
     Map<Long, Long> cursors) {
+  /** R28: the bound of the difference between a record's timestamp and the true time. */
+  public static final long MAX_CLOCK_ERROR_MILLIS = 1600;
+
   /** Returns true if the versions differ at most in their upload and their time. */
   public boolean hasContentOf(LogVersion other) {
     return isDeleted == other.isDeleted

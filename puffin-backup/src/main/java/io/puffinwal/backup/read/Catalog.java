@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runs the others. They are consecutive from upload 0 on, and the merged ones come first
  * @param missingKey the missing object at which {@code runs} end, or null if the chain has no gap
+ * @param laterRuns those after the gap, which may contain each other
  */
-public record Catalog(List<RunId> runs, List<RunId> replacedRuns, @Nullable String missingKey) {
+public record Catalog(
+    List<RunId> runs,
+    List<RunId> replacedRuns,
+    @Nullable String missingKey,
+    List<RunId> laterRuns) {
   /**
    * Lists the runs. The result includes every upload that had completed before the call.
    *
@@ -45,6 +51,7 @@ public record Catalog(List<RunId> runs, List<RunId> replacedRuns, @Nullable Stri
       addRuns(shard, shard.getRunDirectory(), ids);
       List<RunId> runs = new ArrayList<>();
       List<RunId> replacedRuns = new ArrayList<>();
+      List<RunId> laterRuns = new ArrayList<>();
       long nextNumber = 0;
       for (RunId id : ids) {
         if (id.lastNumber() < nextNumber) {
@@ -52,12 +59,15 @@ public record Catalog(List<RunId> runs, List<RunId> replacedRuns, @Nullable Stri
         } else if (id.firstNumber() == nextNumber || id.isBase()) {
           runs.add(id);
           nextNumber = id.lastNumber() + 1;
+        } else {
+          laterRuns.add(id);
         }
       }
-      boolean hasGap = runs.size() + replacedRuns.size() < ids.size();
+      boolean hasGap = !laterRuns.isEmpty();
       // A listing can also miss a new upload and show its successor, but not twice.
       if (!hasGap || nextNumber == previousGapNumber) {
-        return new Catalog(runs, replacedRuns, hasGap ? getUploadKey(shard, nextNumber) : null);
+        return new Catalog(
+            runs, replacedRuns, hasGap ? getUploadKey(shard, nextNumber) : null, laterRuns);
       }
       previousGapNumber = nextNumber;
     }
@@ -81,14 +91,19 @@ public record Catalog(List<RunId> runs, List<RunId> replacedRuns, @Nullable Stri
   Catalog requireUploadCount(Shard shard, long minUploadCount) {
     return getUploadCount() >= minUploadCount
         ? this
-        : new Catalog(runs, replacedRuns, getUploadKey(shard, getUploadCount()));
+        : new Catalog(runs, replacedRuns, getUploadKey(shard, getUploadCount()), laterRuns);
   }
 
   /** Returns a catalog that ends before {@code run}, which lacks the object {@code key}. */
   Catalog endBeforeRun(RunId run, String key) {
-    return runs.contains(run)
-        ? new Catalog(runs.subList(0, runs.indexOf(run)), replacedRuns, key)
-        : this;
+    int index = runs.indexOf(run);
+    return index < 0
+        ? this
+        : new Catalog(
+            runs.subList(0, index),
+            replacedRuns,
+            key,
+            Stream.concat(runs.stream().skip(index), laterRuns.stream()).toList());
   }
 
   /** Returns the number of leading runs that list every log. */

@@ -48,11 +48,15 @@ public final class LogScanner {
   }
 
   public LogRecord readRecord() throws IOException {
+    return readStoredRecord().record();
+  }
+
+  StoredRecord readStoredRecord() throws IOException {
     if (!records.hasNext()) {
       records = reader.runQuery(this::readBlock).iterator();
     }
     nextSequence++;
-    return records.next().record();
+    return records.next();
   }
 
   private List<StoredRecord> readBlock(ShardView view) throws IOException {

@@ -1,6 +1,8 @@
 package io.puffinwal.backup.read;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+import static java.util.function.BinaryOperator.maxBy;
 
 import io.puffinwal.backup.format.BinarySearch;
 import io.puffinwal.backup.format.Block;
@@ -13,7 +15,9 @@ import io.puffinwal.backup.format.Shard;
 import io.puffinwal.backup.format.StoredRecord;
 import io.puffinwal.backup.format.UploadSummary;
 import io.puffinwal.backup.store.DamagedObjectException;
+import io.puffinwal.client.LogRecord;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +133,28 @@ public final class ShardView {
     return readTails(runs.size());
   }
 
+  /**
+   * Returns each log's last version in the runs after the shard's gap, which has its last epoch.
+   */
+  public Map<String, LogVersion> readVersionsAfterGap() throws IOException {
+    // The last merged run lists every log.
+    long minNumber =
+        catalog.laterRuns().stream()
+            .filter(run -> !run.isUpload())
+            .mapToLong(RunId::lastNumber)
+            .max()
+            .orElse(0);
+    Map<String, LogVersion> versions = new HashMap<>();
+    for (RunId run : catalog.laterRuns()) {
+      if (run.lastNumber() >= minNumber) {
+        for (LogIndex log : cache.getManifest(shard, List.of(run)).logs()) {
+          versions.merge(log.name(), log.tail().version(), maxBy(comparingLong(LogVersion::epoch)));
+        }
+      }
+    }
+    return versions;
+  }
+
   /** Returns the first sequence that the shard has of the log with the last {@code tail}. */
   public long getFirstSequence(String logName, LogTail tail) throws IOException {
     LogIndex base = hasBase() ? getManifest(0).findLog(logName) : null;
@@ -156,27 +182,54 @@ public final class ShardView {
   }
 
   /**
-   * Returns the sequence of the log's first stored record after {@code timeMillis}, or {@code
-   * Long.MAX_VALUE}.
+   * Returns the sequence of the log's first stored record from {@code startSequence} on that is
+   * dated after {@code timeMillis}, or {@code Long.MAX_VALUE}. It may pass over a deleted record
+   * that is dated after its own deletion, if that deletion is dated at most at {@code timeMillis}.
    */
-  public long findSequenceAfter(String logName, long timeMillis) throws IOException {
-    int runIndex = findFirstRun(logName, tail -> tail.lastRecord().timestampMillis() > timeMillis);
-    if (runIndex == runs.size()) {
-      return Long.MAX_VALUE;
-    }
-    LogIndex log = getLog(runIndex, logName);
-    for (Block block : log.blocks()) {
-      if (block.firstTimestampMillis() > timeMillis) {
-        return block.startSequence();
+  public long findSequenceAfter(String logName, long startSequence, long timeMillis)
+      throws IOException {
+    // Timestamps ascend only within one creation of a log. The deletion's time bounds its records.
+    int runIndex =
+        findFirstRun(
+            logName,
+            tail ->
+                tail.getEndSequence() > startSequence
+                    && Math.max(tail.lastRecord().timestampMillis(), tail.version().timeMillis())
+                        > timeMillis);
+    while (runIndex < runs.size()) {
+      LogIndex log = getLog(runIndex, logName);
+      for (Block block : log.blocks()) {
+        long sequence = findSequenceInBlock(runIndex, log, block, startSequence, timeMillis);
+        if (sequence < block.endSequence()) {
+          return sequence;
+        }
       }
-      if (block.lastTimestampMillis() > timeMillis) {
-        List<StoredRecord> records = getManifest(runIndex).readBlock(block);
-        return block.startSequence()
-            + BinarySearch.findFirstIndex(
-                records.size(), at -> records.get(at).record().timestampMillis() > timeMillis);
+      runIndex = findRunWithSequence(logName, log.tail().getEndSequence());
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns the log's deletions that have removed a record from {@code startSequence} on, in their
+   * order and through the upload {@code lastUploadNumber}.
+   */
+  public List<LogVersion> listDeletions(String logName, long startSequence, long lastUploadNumber)
+      throws IOException {
+    List<LogVersion> deletions = new ArrayList<>();
+    for (int runIndex =
+            findFirstRun(logName, tail -> tail.version().truncationPoint() > startSequence);
+        runIndex <= findRunWithUpload(lastUploadNumber);
+        runIndex++) {
+      LogIndex log = scanManifest(runIndex).findLog(logName);
+      for (LogVersion version : log == null ? List.<LogVersion>of() : log.versions()) {
+        if (version.isDeleted()
+            && version.truncationPoint() > startSequence
+            && version.uploadNumber() <= lastUploadNumber) {
+          deletions.add(version);
+        }
       }
     }
-    return log.getStartSequence();
+    return deletions;
   }
 
   /**
@@ -199,6 +252,35 @@ public final class ShardView {
   /** Returns the index of the first run after which the log ends beyond {@code sequence}. */
   int findRunWithSequence(String logName, long sequence) throws IOException {
     return findFirstRun(logName, tail -> tail.getEndSequence() > sequence);
+  }
+
+  /** Like {@link #findSequenceAfter}, but returns the end of {@code block} if it has no match. */
+  private long findSequenceInBlock(
+      int runIndex, LogIndex log, Block block, long startSequence, long timeMillis)
+      throws IOException {
+    if (block.endSequence() <= startSequence
+        || (block.lastTimestampMillis() <= timeMillis && !spansDeletion(log, block))) {
+      return block.endSequence();
+    }
+    if (block.startSequence() >= startSequence && block.firstTimestampMillis() > timeMillis) {
+      return block.startSequence();
+    }
+    return getManifest(runIndex).readBlock(block).stream()
+        .map(StoredRecord::record)
+        .filter(
+            record -> record.sequence() >= startSequence && record.timestampMillis() > timeMillis)
+        .mapToLong(LogRecord::sequence)
+        .findFirst()
+        .orElse(block.endSequence());
+  }
+
+  private static boolean spansDeletion(LogIndex log, Block block) {
+    return log.versions().stream()
+        .anyMatch(
+            version ->
+                version.isDeleted()
+                    && version.truncationPoint() > block.startSequence()
+                    && version.truncationPoint() < block.endSequence());
   }
 
   private int findRunWithUpload(long number) {

@@ -18,17 +18,20 @@ final class CursorSampler {
   /** With 40,000 logs, each has its turn every 40 watermarks. */
   private static final int LOGS_PER_WATERMARK = 16;
 
+  /** Cursors by consumer id, which the consumers had reached by {@code timeMillis}. */
+  record Sample(Map<Long, Long> cursors, long timeMillis) {}
+
   private final SourceCluster cluster;
-  private final Map<String, CompletableFuture<Map<Long, Long>>> queries = new HashMap<>();
-  private final Map<String, Map<Long, Long>> samples = new HashMap<>();
+  private final Map<String, CompletableFuture<Sample>> queries = new HashMap<>();
+  private final Map<String, Sample> samples = new HashMap<>();
   private String lastLogName = "";
 
   CursorSampler(SourceCluster cluster) {
     this.cluster = cluster;
   }
 
-  /** Returns the cursors, by log name and consumer id, that were read before the last watermark. */
-  Map<String, Map<Long, Long>> getSamples() {
+  /** Returns the samples, by log name, that were complete at the last {@link #startQueries}. */
+  Map<String, Sample> getSamples() {
     return samples;
   }
 
@@ -60,8 +63,15 @@ final class CursorSampler {
       lastLogName = logName;
       queries.put(
           logName,
-          cluster.listLogCursors(logName).thenApply(cursors -> indexById(cursors, consumers)));
+          cluster
+              .listLogCursors(logName)
+              .thenCompose(cursors -> dateSample(indexById(cursors, consumers))));
     }
+  }
+
+  /** No progress event can date a sample, because it may have waited in a buffer. */
+  private CompletableFuture<Sample> dateSample(Map<Long, Long> cursors) {
+    return cluster.readLatestMillis().thenApply(timeMillis -> new Sample(cursors, timeMillis));
   }
 
   private static boolean hasLaggingConsumer(
@@ -75,7 +85,7 @@ final class CursorSampler {
                         < tail.getEndSequence());
   }
 
-  /** If a name was registered again meanwhile, the next upload no longer lists that id. */
+  /** If a name was registered again meanwhile, its old id counts only before the sample's time. */
   private static Map<Long, Long> indexById(
       List<ConsumerCursor> cursors, List<StoredConsumer> consumers) {
     Map<String, Long> idByName = new HashMap<>();

@@ -7,11 +7,12 @@ import io.puffinwal.backup.format.RunId;
 import io.puffinwal.backup.format.Shard;
 import io.puffinwal.backup.format.Timeline;
 import io.puffinwal.backup.format.UploadSummary;
+import io.puffinwal.backup.read.BrokenChainException;
 import io.puffinwal.backup.read.Catalog;
+import io.puffinwal.backup.read.ConcurrentRequests;
 import io.puffinwal.backup.read.ManifestCache;
 import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.backup.store.DamagedObjectException;
-import io.puffinwal.client.ConsumerDescription;
 import io.puffinwal.client.ConsumerEvent;
 import io.puffinwal.client.LogChange;
 import io.puffinwal.client.LogPage;
@@ -20,7 +21,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +36,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Another file system at the store's path, or an older copy of the store, accepts uploads too.
  * Each upload and commit therefore first {@linkplain #checkLastUpload reads the last upload back}.
+ * The store cannot prove that it is complete, but the cluster can: the chain must reach every
+ * cursor that the backup has committed.
  */
 public final class ShardUploader {
-  /** Records do not wait longer for the consumers' registrations; only the watermark does. */
-  private static final long REGISTRATION_TIMEOUT_MILLIS = 1000;
+  private static final int CURSOR_READ_CONCURRENCY = 8;
 
   /** The chain after an upload of this uploader. */
   public record Upload(long number, UploadSummary summary) {}
@@ -45,6 +48,7 @@ public final class ShardUploader {
   private final Shard shard;
   private final SourceCluster cluster;
   private final CursorSampler sampler;
+  private final ConsumerTracker consumers;
 
   /** The last record of each log that is uploaded and not committed. */
   private final Map<String, LogPage> uncommittedPages = new HashMap<>();
@@ -62,6 +66,7 @@ public final class ShardUploader {
     this.shard = shard;
     this.cluster = cluster;
     sampler = new CursorSampler(cluster);
+    consumers = new ConsumerTracker(cluster);
   }
 
   /**
@@ -78,12 +83,19 @@ public final class ShardUploader {
         lastChangeMillis = Math.max(lastChangeMillis, change.timeMillis());
       }
     }
-    List<ConsumerDescription> consumers = progressMillis == 0 ? null : findConsumers();
-    ChainEnd next = null;
-    while (next == null) {
-      next = tryUpload(events, progressMillis, consumers);
+    if (progressMillis > 0 && !consumers.tryListConsumers()) {
+      progressMillis = 0;
     }
-    if (consumers != null) {
+    ChainEnd next = null;
+    Map<String, Long> committedSequences = new HashMap<>();
+    try {
+      while (next == null) {
+        next = tryUpload(events, progressMillis, committedSequences);
+      }
+    } catch (BrokenChainException e) {
+      throw new DiscontinuityException(e.describeLoss());
+    }
+    if (progressMillis > 0) {
       sampler.startQueries(next);
     }
     for (ConsumerEvent event : events) {
@@ -102,19 +114,25 @@ public final class ShardUploader {
     if (uncommittedPages.isEmpty()) {
       return false;
     }
-    checkLastUpload();
-    confirmUploads();
+    try {
+      checkLastUpload();
+      confirmUploads();
+    } catch (BrokenChainException e) {
+      throw new DiscontinuityException(e.describeLoss());
+    }
     cluster.commitPages(List.copyOf(uncommittedPages.values()));
     uncommittedPages.clear();
     committedUploadCount = requireNonNull(lastUpload).number + 1;
     return true;
   }
 
-  /** Returns null if the chain has another end than this uploader knew. */
+  /**
+   * Returns null if the chain may have another end than this uploader knew.
+   *
+   * @param committedSequences the backup's cursors that earlier attempts have read, by log name
+   */
   private @Nullable ChainEnd tryUpload(
-      List<ConsumerEvent> events,
-      long progressMillis,
-      @Nullable List<ConsumerDescription> consumers)
+      List<ConsumerEvent> events, long progressMillis, Map<String, Long> committedSequences)
       throws IOException, DiscontinuityException, StaleUploadException {
     ChainEnd end = chain;
     boolean isJustRead = end == null;
@@ -134,6 +152,15 @@ public final class ShardUploader {
           builder.addChange(change);
         }
       }
+      // A cursor proves a loss only in a chain that was read after it.
+      isJustRead &= !readCursors(builder.getSkippedLogNames(), committedSequences);
+      for (String name : builder.getSkippedLogNames()) {
+        long committedSequence = committedSequences.getOrDefault(name, 0L);
+        if (committedSequence > end.getEndSequence(name)) {
+          throw DiscontinuityException.describeGap(
+              name, end.getEndSequence(name), committedSequence);
+        }
+      }
     } catch (DiscontinuityException e) {
       if (isJustRead) {
         throw e;
@@ -142,11 +169,37 @@ public final class ShardUploader {
       chain = null;
       return null;
     }
-    if (consumers != null && builder.advanceWatermark(progressMillis, consumers)) {
+    if (progressMillis > 0 && builder.advanceWatermark(progressMillis, consumers)) {
       sampler.getSamples().forEach(builder::addCursors);
     }
     chain = builder.publishUpload(shard);
     return chain;
+  }
+
+  /** Adds the backup's cursor in each log that has none yet. Returns false if there was none. */
+  private boolean readCursors(Set<String> logNames, Map<String, Long> committedSequences)
+      throws IOException {
+    List<String> names =
+        logNames.stream().filter(name -> !committedSequences.containsKey(name)).toList();
+    ConcurrentRequests.mapAll(
+            shard.store(),
+            names,
+            CURSOR_READ_CONCURRENCY,
+            name -> Map.entry(name, readCursor(name)))
+        .forEach(cursor -> committedSequences.put(cursor.getKey(), cursor.getValue()));
+    return !names.isEmpty();
+  }
+
+  private long readCursor(String logName) throws IOException {
+    try {
+      return cluster.readCommittedSequence(logName).join();
+    } catch (CompletionException e) {
+      // The consumer's poll reports a failure that is permanent.
+      throw new IOException(
+          "Cannot read the backup's cursor from the cluster: log=%s cause=%s"
+              .formatted(logName, e.getCause()),
+          e.getCause());
+    }
   }
 
   /**
@@ -198,14 +251,5 @@ public final class ShardUploader {
         .runQuery(view -> view.hasUpload(upload.number, upload.summary.hash()))) {
       throw new StaleUploadException(shard.index(), upload.number);
     }
-  }
-
-  private @Nullable List<ConsumerDescription> findConsumers() {
-    return cluster
-        .listConsumers()
-        .copy()
-        .orTimeout(REGISTRATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> null)
-        .join();
   }
 }

@@ -13,6 +13,12 @@ public interface SourceCluster {
 
   CompletableFuture<List<ConsumerCursor>> listLogCursors(String logName);
 
+  /** Returns the sequence that the backup has committed in a log, even a deleted one, or 0. */
+  CompletableFuture<Long> readCommittedSequence(String logName);
+
+  /** Returns a confirmed Unix time that had not passed at this call. */
+  CompletableFuture<Long> readLatestMillis();
+
   /** Lets the cluster release the records up to the end of each page. Does not wait. */
   void commitPages(List<LogPage> pages);
 }

@@ -1,5 +1,6 @@
 package io.puffinwal.backup.upload;
 
+import static io.puffinwal.backup.format.LogVersion.MAX_CLOCK_ERROR_MILLIS;
 import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.backup.format.LogTail;
@@ -12,7 +13,6 @@ import io.puffinwal.backup.format.StoredConsumer;
 import io.puffinwal.backup.format.StoredRecord;
 import io.puffinwal.backup.format.UploadHasher;
 import io.puffinwal.backup.format.UploadSummary;
-import io.puffinwal.client.ConsumerDescription;
 import io.puffinwal.client.LogChange;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
@@ -41,9 +41,6 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class UploadBuilder {
-  /** R28: the bound of the difference between a record's timestamp and the true time. */
-  static final long MAX_CLOCK_ERROR_MILLIS = 1600;
-
   private static final class PendingLog {
     final List<LogVersion> versions = new ArrayList<>();
     final List<LogRecord> records = new ArrayList<>();
@@ -91,6 +88,7 @@ final class UploadBuilder {
       if (record.sequence() >= endSequence) {
         log.records.add(record);
       } else if (record.sequence() <= lastRecord.sequence()
+          && !mayPrecedeCreation(record, log.tail)
           && lastRecord.contradictsRecord(record)) {
         throw new DiscontinuityException(
             "The cluster has lost records that the backup has, and has reused their sequences: log=%s sequence=%d storedEndSequence=%d."
@@ -126,11 +124,7 @@ final class UploadBuilder {
               last.truncationPoint(),
               last.cursors()));
     }
-    // The last term keeps a log with future timestamps from being truncated beyond its end.
-    long timeMillis =
-        Math.max(
-            Math.max(last.timeMillis(), change.timeMillis() + MAX_CLOCK_ERROR_MILLIS),
-            log.tail.lastRecord().timestampMillis());
+    long timeMillis = Math.max(last.timeMillis(), change.timeMillis() + MAX_CLOCK_ERROR_MILLIS);
     Map<Long, Long> cursors = new HashMap<>(last.cursors());
     for (StoredConsumer consumer : consumers) {
       // R26: a deletion waits for every consumer.
@@ -162,29 +156,21 @@ final class UploadBuilder {
    * States that the added events include everything that was acknowledged before {@code
    * progressMillis}.
    *
-   * @param registrations read after that time
+   * @param tracker has a list of the consumers that was read after that time
    * @return false if the chain has a later watermark already
    */
-  boolean advanceWatermark(long progressMillis, List<ConsumerDescription> registrations) {
+  boolean advanceWatermark(long progressMillis, ConsumerTracker tracker) {
     long previousMillis = watermarkMillis;
     if (progressMillis - MAX_CLOCK_ERROR_MILLIS <= previousMillis) {
       return false;
     }
     watermarkMillis = progressMillis - MAX_CLOCK_ERROR_MILLIS;
-    Map<Long, Long> absenceById = new HashMap<>();
-    consumers.forEach(consumer -> absenceById.put(consumer.id(), consumer.absenceMillis()));
-    consumers =
-        registrations.stream()
-            .map(
-                consumer ->
-                    new StoredConsumer(
-                        consumer, absenceById.getOrDefault(consumer.id(), previousMillis)))
-            .toList();
+    consumers = tracker.computeConsumers(consumers, previousMillis, watermarkMillis);
     return true;
   }
 
-  /** Adds {@code sampledCursors}, by consumer id, which were read before the watermark's round. */
-  void addCursors(String logName, Map<Long, Long> sampledCursors) {
+  /** Dates {@code sample} like a change, because a consumer's output precedes its commit. */
+  void addCursors(String logName, CursorSampler.Sample sample) {
     PendingLog log = requireNonNull(findLog(logName));
     LogVersion last = log.tail.version();
     Map<Long, Long> cursors = new HashMap<>();
@@ -192,7 +178,7 @@ final class UploadBuilder {
       long cursor =
           Math.max(
               last.cursors().getOrDefault(consumer.id(), -1L),
-              sampledCursors.getOrDefault(consumer.id(), -1L));
+              sample.cursors().getOrDefault(consumer.id(), -1L));
       if (cursor >= 0) {
         cursors.put(consumer.id(), cursor);
       }
@@ -200,7 +186,7 @@ final class UploadBuilder {
     log.addVersion(
         new LogVersion(
             number,
-            Math.max(last.timeMillis(), watermarkMillis + 2 * MAX_CLOCK_ERROR_MILLIS),
+            Math.max(last.timeMillis(), sample.timeMillis() + MAX_CLOCK_ERROR_MILLIS),
             last.isDeleted(),
             last.epoch(),
             last.tokenOffset(),
@@ -246,6 +232,13 @@ final class UploadBuilder {
       logs.forEach((name, log) -> chain.tails().put(name, log.tail));
       return new ChainEnd(number + 1, summary, chain.tails());
     }
+  }
+
+  /** The next creation's timestamps may be lower than that of {@code record}. */
+  private static boolean mayPrecedeCreation(LogRecord record, LogTail tail) {
+    return record.sequence()
+            < Math.min(tail.version().truncationPoint(), tail.lastRecord().sequence())
+        && record.epoch() < tail.lastRecord().epoch();
   }
 
   private @Nullable PendingLog findLog(String name) {

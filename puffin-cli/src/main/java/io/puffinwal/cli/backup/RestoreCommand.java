@@ -72,6 +72,11 @@ final class RestoreCommand implements Callable<Integer> {
       String plan =
           "%d logs with %d records as of %s"
               .formatted(countLogs(point), recordCount, point.getTime());
+      for (String logName : point.listLogsWithFutureChanges()) {
+        System.err.printf(
+            "The backup has dated a change far after its upload, as 0.4.0 did after a clock jump. The restored log may lack a truncation, a deletion or a new creation: log=%s%n",
+            logName);
+      }
       confirmationOptions.confirmChange(
           () -> "This restores %s into %s.".formatted(plan, clientOptions.getEndpoints()));
       System.err.printf(

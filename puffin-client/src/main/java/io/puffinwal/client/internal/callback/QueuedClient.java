@@ -156,6 +156,11 @@ public final class QueuedClient implements PuffinClient {
   }
 
   @Override
+  public CompletableFuture<Long> readCommittedSequence(String consumerName, String logName) {
+    return createQueue().wrapFuture(client.readCommittedSequence(consumerName, logName));
+  }
+
+  @Override
   public CompletableFuture<Void> dropConsumer(String name) {
     return createQueue().wrapFuture(client.dropConsumer(name));
   }

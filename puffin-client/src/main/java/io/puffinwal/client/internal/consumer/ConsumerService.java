@@ -15,6 +15,7 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import java.util.ArrayList;
@@ -202,6 +203,32 @@ public final class ConsumerService {
                         (cursors, hasRemoval) -> completeCursors(scope, cursors, future));
                   }
                 }));
+  }
+
+  /** Reads the registry last, because a drop or an expiry removes the cursor. */
+  public void readCommittedSequence(String name, LogName log, CompletableFuture<Long> future) {
+    Scope scope = startOperation("readCommittedSequence", log, future);
+    Consumer<ReplicaState> onState =
+        state ->
+            readRegistry(
+                scope,
+                log,
+                registry -> {
+                  List<ConsumerRegistration> consumers = registry.listByName(name);
+                  if (consumers.isEmpty() || !registry.listExpired(name).isEmpty()) {
+                    scope.fail(CursorCall.createRemovalFailure(registry, name));
+                    return;
+                  }
+                  scope.end();
+                  future.complete(
+                      state
+                          .cursors()
+                          .getSequence(
+                              consumers.stream()
+                                  .flatMap(consumer -> consumer.ids().stream())
+                                  .toList()));
+                });
+    cluster.runWhenReady(scope, () -> reader.readMetadataLog(scope, log, onState));
   }
 
   /** Asks the partition of {@code log}, or else the first. */

@@ -230,6 +230,14 @@ public class ClientCore implements PuffinClient {
   }
 
   @Override
+  public CompletableFuture<Long> readCommittedSequence(String consumerName, String logName) {
+    ConsumerName.validateName(consumerName);
+    LogName log = LogName.of(logName);
+    return submitConsumerCall(
+        (consumers, future) -> consumers.readCommittedSequence(consumerName, log, future));
+  }
+
+  @Override
   public CompletableFuture<Void> dropConsumer(String name) {
     ConsumerName.validateName(name);
     return submitConsumerCall((consumers, future) -> consumers.dropConsumer(name, future));

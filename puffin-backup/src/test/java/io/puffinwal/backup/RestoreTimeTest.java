@@ -1,0 +1,245 @@
+package io.puffinwal.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.puffinwal.backup.compact.Compactor.Expiry;
+import io.puffinwal.backup.read.ManifestCache;
+import io.puffinwal.backup.read.ShardReader;
+import io.puffinwal.backup.upload.ShardUploader;
+import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerDescription;
+import io.puffinwal.client.ConsumerEvent;
+import io.puffinwal.client.LogChange;
+import io.puffinwal.client.LogChange.Kind;
+import io.puffinwal.client.LogPage;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.SlotProgress;
+import io.puffinwal.restore.SourceConsumer;
+import io.puffinwal.restore.SourceLog;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a restore selects if timestamps descend, or if the backup observes an event late. */
+class RestoreTimeTest extends ShardFixture {
+  private static final long FUTURE_MILLIS = 1_000_000_000;
+
+  private final Map<String, Long> cursorsByName = new HashMap<>();
+  private List<ConsumerDescription> consumers = List.of();
+
+  @Override
+  public CompletableFuture<List<ConsumerDescription>> listConsumers() {
+    return completedFuture(consumers);
+  }
+
+  @Override
+  public CompletableFuture<List<ConsumerCursor>> listLogCursors(String logName) {
+    return completedFuture(
+        cursorsByName.entrySet().stream()
+            .map(cursor -> new ConsumerCursor(cursor.getKey(), logName, cursor.getValue(), 0, 0))
+            .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logWithFutureTimestampsHasItsNewRecordsAfterItsDeletion(boolean isCompacted)
+      throws Exception {
+    uploadAt(
+        10_000,
+        createChange(Kind.CREATED, 1, 0, 0, 10_000),
+        createPage(1, 0, FUTURE_MILLIS, FUTURE_MILLIS));
+    uploadAt(20_000, createChange(Kind.DELETED, 1, 2, 2, 19_000));
+    uploadAt(30_000, createChange(Kind.CREATED, 2, 2, 2, 25_000), createPage(2, 2, 19_500, 26_000));
+    uploadAt(40_000, createPage(2, 4, 35_000));
+    if (isCompacted) {
+      compactShard(Expiry.NEVER);
+    }
+
+    assertThat(describeLog(15_000)).isEqualTo("[0,0)");
+    assertThat(describeLog(19_500)).as("before the deletion's date").isEqualTo("[2,3)");
+    assertThat(describeLog(30_000)).isEqualTo("[2,4)");
+    assertThat(describeLog(38_000)).isEqualTo("[2,5)");
+    assertThat(planRestore(38_000).listLogsWithFutureChanges()).isEmpty();
+  }
+
+  @Test
+  void deletedLogWithFutureTimestampsKeepsItsEnd() throws Exception {
+    uploadAt(
+        10_000,
+        createChange(Kind.CREATED, 1, 0, 0, 10_000),
+        createPage(1, 0, FUTURE_MILLIS, FUTURE_MILLIS));
+    uploadAt(30_000, createChange(Kind.DELETED, 1, 2, 2, 19_000));
+
+    assertThat(planRestore(25_000).listLogs())
+        .extracting(SourceLog::isDeleted, SourceLog::endSequence)
+        .containsExactly(tuple(true, 2L));
+  }
+
+  /** Release 0.4.0 gave the deletion the timestamp of the log's last record. */
+  @Test
+  void deletionThatIsDatedInTheFutureIsReportedAndHidesNoRecord() throws Exception {
+    uploadAt(10_000, createChange(Kind.CREATED, 1, 0, 0, 10_000), createPage(1, 0, FUTURE_MILLIS));
+    uploadAt(20_000, createChange(Kind.DELETED, 1, 1, 1, FUTURE_MILLIS - 1600));
+    uploadAt(30_000, createChange(Kind.CREATED, 2, 1, 1, 25_000), createPage(2, 1, 26_000));
+
+    assertThat(describeLog(28_000)).isEqualTo("[1,2)");
+    assertThat(planRestore(28_000).listLogsWithFutureChanges()).containsExactly(LOG_NAME);
+    assertThat(planRestore(8_000).listLogsWithFutureChanges()).isEmpty();
+  }
+
+  @Test
+  void importAfterADeletionHidesNoRecordOfAnEarlierTime() throws Exception {
+    uploadAt(
+        90_000,
+        createChange(Kind.CREATED, 1, 0, 0, 10_000),
+        createPage(1, 0, 20_000, 40_000),
+        createChange(Kind.DELETED, 1, 2, 2, 80_000),
+        createChange(Kind.CREATED, 2, 2, 2, 81_000),
+        createPage(2, 2, 1000, 2000));
+
+    assertThat(describeLog(30_000)).isEqualTo("[0,1)");
+    assertThat(describeLog(85_000)).isEqualTo("[2,4)");
+    assertThat(Backup.open(store).findSequence(LOG_NAME, Instant.ofEpochMilli(30_000))).isOne();
+  }
+
+  @Test
+  void pausedUploaderAcceptsTheLowerTimestampsOfTheNextCreation() throws Exception {
+    LogChange creation = createChange(Kind.CREATED, 1, 0, 0, 10_000);
+    LogPage oldPage = createPage(1, 0, FUTURE_MILLIS);
+    uploadAt(
+        30_000,
+        creation,
+        oldPage,
+        createChange(Kind.DELETED, 1, 1, 1, 20_000),
+        createChange(Kind.CREATED, 2, 1, 1, 25_000),
+        createPage(2, 1, 26_000));
+
+    new ShardUploader(shard, this).uploadEvents(List.of(creation, oldPage));
+
+    assertThat(describeLog(28_000)).isEqualTo("[1,2)");
+  }
+
+  @Test
+  void cursorThatIsSampledDuringABacklogCountsFromItsOwnTime() throws Exception {
+    consumers = List.of(createConsumer(1, "warehouse", false));
+    uploadAt(10_000, createChange(Kind.CREATED, 1, 0, 0, 10_000), createPage(1, 0, 1000, 2000));
+    cursorsByName.put("warehouse", 2L);
+
+    uploadBacklog(60_000);
+    uploadAt(70_000);
+
+    assertThat(findCursor(50_000, "warehouse")).isZero();
+    assertThat(findCursor(65_000, "warehouse")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumerThatIsRemovedDuringABacklogExistsUntilThen(boolean expires) throws Exception {
+    consumers = List.of(createConsumer(1, "warehouse", false));
+    uploadAt(10_000, createChange(Kind.CREATED, 1, 0, 0, 10_000));
+    consumers = expires ? List.of(createConsumer(2, "warehouse", true)) : List.of();
+
+    uploadBacklog(60_000);
+    uploadAt(70_000);
+    uploadAt(80_000);
+
+    assertThat(planRestore(50_000).listConsumers())
+        .extracting(SourceConsumer::isExpired)
+        .containsExactly(false);
+    assertThat(planRestore(75_000).listConsumers()).allMatch(SourceConsumer::isExpired);
+  }
+
+  @Test
+  void newConsumerWithoutASampleStartsAtWhatAnEarlierOneHeld() throws Exception {
+    consumers = List.of(createConsumer(1, "old", false));
+    cursorsByName.put("old", 1L);
+    uploadAt(
+        10_000, createChange(Kind.CREATED, 1, 0, 0, 10_000), createPage(1, 0, 1000, 1000, 1000));
+    uploadAt(20_000, createChange(Kind.TRUNCATED, 1, 3, 3, 15_000));
+    uploadAt(30_000);
+    uploadAt(40_000);
+    uploadAt(50_000);
+    consumers = List.of(createConsumer(2, "new", false));
+    uploadAt(60_000);
+
+    assertThat(findCursor(58_000, "new")).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-420: the watermark assumes a clock error of at most 1.6 s",
+      withExceptions = AssertionError.class)
+  void effectOfAWriterWhoseClockIsFiveSecondsBehindIsRestoredOnlyWithItsCause() throws Exception {
+    uploadAt(20_000, createChange(Kind.CREATED, 1, 0, 0, 10_000));
+    // The debit is appended to another log at 20.5 s, and the credit to this one at 21 s. The
+    // store is read before the debit's upload.
+    uploader.uploadEvents(List.of(createPage(1, 0, 16_000)));
+
+    assertThat(describeLog(18_400)).isEqualTo("[0,0)");
+  }
+
+  private static ConsumerDescription createConsumer(long id, String name, boolean isExpired) {
+    return new ConsumerDescription(id, name, "ledger/", "", isExpired);
+  }
+
+  private static LogChange createChange(
+      Kind kind, long epoch, long truncationPoint, long nextSequence, long timeMillis) {
+    return new LogChange(kind, LOG_NAME, epoch, 0, truncationPoint, nextSequence, timeMillis);
+  }
+
+  private static LogPage createPage(long epoch, long startSequence, long... timestampsMillis) {
+    return new LogPage(
+        LOG_NAME,
+        IntStream.range(0, timestampsMillis.length)
+            .mapToObj(
+                index ->
+                    new LogRecord(
+                        startSequence + index, epoch, new byte[1], timestampsMillis[index]))
+            .toList());
+  }
+
+  /** Makes one upload at the time {@code progressMillis}. */
+  private void uploadAt(long progressMillis, ConsumerEvent... events) throws Exception {
+    nowMillis = progressMillis;
+    uploader.uploadEvents(
+        Stream.concat(Stream.of(events), Stream.of(new SlotProgress(shard.index(), progressMillis)))
+            .toList());
+  }
+
+  /** Uploads the progress events of 20 to 55 s at the time {@code timeMillis}. */
+  private void uploadBacklog(long timeMillis) throws Exception {
+    nowMillis = timeMillis;
+    for (long progressMillis = 20_000; progressMillis <= 55_000; progressMillis += 5000) {
+      uploader.uploadEvents(List.of(new SlotProgress(shard.index(), progressMillis)));
+    }
+  }
+
+  private RestorePoint planRestore(long timeMillis) throws IOException {
+    return RestorePlanner.planRestore(
+        List.of(new ShardReader(shard, new ManifestCache())), Instant.ofEpochMilli(timeMillis), "");
+  }
+
+  private String describeLog(long timeMillis) throws IOException {
+    SourceLog log = planRestore(timeMillis).listLogs().getFirst();
+    return "[%d,%d)".formatted(log.firstSequence(), log.endSequence());
+  }
+
+  private long findCursor(long timeMillis, String consumerName) throws IOException {
+    return planRestore(timeMillis).listConsumers().stream()
+        .filter(consumer -> consumer.name().equals(consumerName))
+        .mapToLong(consumer -> consumer.cursorsByLogName().getOrDefault(LOG_NAME, -1L))
+        .findFirst()
+        .orElseThrow();
+  }
+}
