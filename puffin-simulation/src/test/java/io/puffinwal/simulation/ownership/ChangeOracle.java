@@ -46,6 +46,10 @@ final class ChangeOracle {
     }
 
     void checkChange(LogChange change) {
+      // The estimate and its error bound can each exceed the true time by a slow comparison.
+      assertThat(change.timeMillis())
+          .as("time of %s", change)
+          .isLessThanOrEqualTo(trueTimeMillis.getAsLong() + 25_000);
       LogChange last = lastChangeByLog.put(change.logName(), change);
       boolean exists = last != null && last.kind() != LogChange.Kind.DELETED;
       switch (change.kind()) {

@@ -25,7 +25,6 @@ final class ChangeReporter {
       MetadataEntry entry, long truncationPoint, long endSequence, long timeMillis) {}
 
   private final EventBuffer buffer;
-  private final ConsumerClock clock;
   private final String logName;
   private @Nullable KnownEntry knownEntry;
 
@@ -39,9 +38,8 @@ final class ChangeReporter {
   /** The epoch of the deletion that has ended this reporter, or -1. */
   private long deletionEpoch = -1;
 
-  ChangeReporter(EventBuffer buffer, ConsumerClock clock, String logName) {
+  ChangeReporter(EventBuffer buffer, String logName) {
     this.buffer = buffer;
-    this.clock = clock;
     this.logName = logName;
   }
 
@@ -62,13 +60,14 @@ final class ChangeReporter {
    * records. No tail is running, and the next one starts at {@code nextSequence}.
    *
    * @param minTruncationPoint the log is truncated below it, even if {@code entry} does not say so
+   * @param timeMillis the log had that state by this time
    */
-  void reportStart(MetadataEntry entry, long minTruncationPoint, long nextSequence) {
+  void reportStart(
+      MetadataEntry entry, long minTruncationPoint, long nextSequence, long timeMillis) {
     if (isCreated && entry.creation().equals(creation)) {
-      reportTruncation(minTruncationPoint, nextSequence, clock.computeLatestMillis());
+      reportTruncation(minTruncationPoint, nextSequence, timeMillis);
       return;
     }
-    long timeMillis = clock.computeLatestMillis();
     creation = entry.creation();
     if (!creation.equals(Creation.FIRST) && (isCreated || nextSequence <= creation.sequence())) {
       // The deleting epoch is no longer known, and this one is at least as high.
@@ -84,12 +83,12 @@ final class ChangeReporter {
   }
 
   /** Reports the deletion in {@code entry}, if the log has ever existed, and ends this reporter. */
-  void reportDeletion(MetadataEntry entry) {
+  void reportDeletion(MetadataEntry entry, long timeMillis) {
     deletionEpoch = entry.epoch();
     if (entry.epoch() != MetadataEntry.NONE.epoch()) {
       adoptEpoch(entry);
       truncationPoint = entry.truncationPoint();
-      addChange(Kind.DELETED, truncationPoint, clock.computeLatestMillis());
+      addChange(Kind.DELETED, truncationPoint, timeMillis);
     }
   }
 

@@ -46,9 +46,12 @@ final class ConsumerClock implements ClockMonitor.ClockUser {
         : timeMillis - clock.computeMaxErrorMillis();
   }
 
-  /** Returns a time that has not passed. The clock must have been confirmed once. */
-  long computeLatestMillis() {
-    return clock.computeLatestMillis() + clock.computeMaxErrorMillis();
+  /** Returns a time that has not passed, or {@link ClusterClock#UNCONFIRMED}. */
+  long findLatestMillis() {
+    long timeMillis = clock.findConfirmedMillis();
+    return timeMillis == ClusterClock.UNCONFIRMED
+        ? timeMillis
+        : timeMillis + clock.computeMaxErrorMillis();
   }
 
   /**

@@ -63,8 +63,7 @@ final class FollowedLog {
     this.name = name;
     logName = name.toString();
     cursor = new CursorWriter.LogCursor(name);
-    ConsumerClock clock = context.clock();
-    changes = clock == null ? null : new ChangeReporter(context.buffer(), clock, logName);
+    changes = context.clock() == null ? null : new ChangeReporter(context.buffer(), logName);
   }
 
   LogName getName() {
@@ -179,12 +178,12 @@ final class FollowedLog {
     }
   }
 
-  private void handleDeletion(MetadataEntry entry, boolean isProven) {
+  private void handleDeletion(MetadataEntry entry, boolean isProven, long timeMillis) {
     if (hasChanged) {
       readMetadataLog();
     } else if (tail == null || isProven) {
       if (changes != null) {
-        changes.reportDeletion(entry);
+        changes.reportDeletion(entry, timeMillis);
       }
       onDeleted.accept(this);
     } else {
@@ -196,14 +195,17 @@ final class FollowedLog {
   private void resumeAtEntry(
       MetadataEntry entry, Position commit, boolean isProven, Cursors cursors) {
     if (entry.isDeleted() && changes == null) {
-      handleDeletion(entry, isProven);
+      handleDeletion(entry, isProven, 0);
       return;
     }
     startSequence = Math.max(getResumeSequence(), cursors.getSequence(context.consumer().ids()));
     long removalVersion = cursors.getRemovalVersion();
     if (entry.isDeleted()) {
       // The reported deletion passes all records of the log.
-      skipTo(entry.truncationPoint(), removalVersion, () -> handleDeletion(entry, isProven));
+      skipTo(
+          entry.truncationPoint(),
+          removalVersion,
+          timeMillis -> handleDeletion(entry, isProven, timeMillis));
       return;
     }
     if (changes != null) {
@@ -232,7 +234,8 @@ final class FollowedLog {
     LongConsumer onStored =
         stored -> {
           long truncationPoint = stored > startSequence ? stored : 0;
-          skipTo(stored, removalVersion, () -> startTail(entry, truncationPoint));
+          skipTo(
+              stored, removalVersion, timeMillis -> startTail(entry, truncationPoint, timeMillis));
         };
     if (hasFailed || (changes != null && storedCursor.sequence() == 0)) {
       context.cursorReader().findStoredSequence(scope, name, entry, startSequence, onStored);
@@ -244,26 +247,35 @@ final class FollowedLog {
   /**
    * R26: this consumer's drop may have released the skipped records, or removed its cursor. It must
    * then fail, and neither skip nor repeat a record. Does nothing once the assignment has ended.
+   *
+   * @param onSkipped receives the confirmed time for the changes that it reports, or 0 without
+   *     those
    */
-  private void skipTo(long storedSequence, long removalVersion, Runnable onSkipped) {
-    Runnable continueIfAssigned =
-        () -> {
+  private void skipTo(long storedSequence, long removalVersion, LongConsumer onSkipped) {
+    LongConsumer continueIfAssigned =
+        timeMillis -> {
           if (!scope.isEnded()) {
-            onSkipped.run();
+            onSkipped.accept(timeMillis);
           }
         };
+    ConsumerClock clock = context.clock();
+    Runnable readTime =
+        clock == null
+            ? () -> continueIfAssigned.accept(0)
+            : () ->
+                clock.waitForTime(time -> continueIfAssigned.accept(time.computeLatestMillis()));
     if (storedSequence > startSequence || removalVersion > 0) {
       startSequence = Math.max(startSequence, storedSequence);
-      context.registration().confirmRegistration(removalVersion, continueIfAssigned);
+      context.registration().confirmRegistration(removalVersion, readTime);
     } else {
-      continueIfAssigned.run();
+      readTime.run();
     }
   }
 
   /** {@code truncationPoint} is the end of the released records that were skipped, or 0. */
-  private void startTail(MetadataEntry entry, long truncationPoint) {
+  private void startTail(MetadataEntry entry, long truncationPoint, long timeMillis) {
     if (changes != null && !entry.isDeleted()) {
-      changes.reportStart(entry, truncationPoint, startSequence);
+      changes.reportStart(entry, truncationPoint, startSequence, timeMillis);
     }
     long sequence = startSequence;
     var newTail =

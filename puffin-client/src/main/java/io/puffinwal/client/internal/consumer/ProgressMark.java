@@ -1,12 +1,14 @@
 package io.puffinwal.client.internal.consumer;
 
 import io.puffinwal.client.SlotProgress;
+import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.consumer.ChangeReporter.KnownEntry;
 import io.puffinwal.client.internal.consumer.ChangeReporter.Observation;
 import io.puffinwal.client.internal.consumer.SegmentStateCall.Bounds;
 import io.puffinwal.client.internal.reader.LogQuery;
+import io.puffinwal.client.internal.reader.LogView;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
@@ -63,13 +65,15 @@ final class ProgressMark {
     long truncationPoint =
         Math.max(
             entry.truncationPoint(), segment.getTruncationPoint(bounds.commit().truncationIndex()));
-    if (segment.getTruncationPoint(bounds.maxTruncationIndex()) > truncationPoint) {
+    long timeMillis = clock.findLatestMillis();
+    if (timeMillis == ClusterClock.UNCONFIRMED
+        || segment.getTruncationPoint(bounds.maxTruncationIndex()) > truncationPoint) {
       addChangedLog(log);
     } else if (!hasEnded()) {
       var target = new Target(log);
       long maxEnd = segment.startSequence() + bounds.maxEnd();
       target.setObservation(
-          new Observation(entry, truncationPoint, maxEnd, clock.computeLatestMillis()),
+          new Observation(entry, truncationPoint, maxEnd, timeMillis),
           segment.startSequence() + bounds.commit().end());
       if (!target.tryReach()) {
         targets.add(target);
@@ -135,14 +139,16 @@ final class ProgressMark {
               view -> {
                 log.getChanges()
                     .setKnownEntry(new KnownEntry(view.entry(), view.metadataLogCommit()));
-                setObservation(
-                    new Observation(
-                        view.entry(),
-                        view.startSequence(),
-                        view.endSequence(),
-                        clock.computeLatestMillis()),
-                    view.endSequence());
+                clock.waitForTime(time -> observeView(view, time.computeLatestMillis()));
               });
+    }
+
+    private void observeView(LogView view, long timeMillis) {
+      if (!hasEnded()) {
+        setObservation(
+            new Observation(view.entry(), view.startSequence(), view.endSequence(), timeMillis),
+            view.endSequence());
+      }
     }
 
     boolean tryReach() {
