@@ -296,6 +296,22 @@ tests:
           - {labels: '{alertname="PuffinReplicaLimitNear"}', value: 1}
           - {labels: '{alertname="PuffinStorageAlmostFull"}', value: 1}
           - {labels: '{alertname="PuffinStorageFull"}', value: 1}
+  - name: a node is briefly at its replica limit, and later stays there
+    interval: 15s
+    input_series:
+      - *up_a1
+      - *member_a1
+      - {series: 'puffin_replica_limit_used_ratio{job="puffin",instance="a1"}', values: 0.8x7 1.1x3 0.8x27 1.1x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 165s
+        exp_samples:
+          - {labels: '{alertname="PuffinReplicaLimitNear"}', value: 1}
+      - expr: *firing
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="PuffinReplicaLimitNear"}', value: 1}
+          - {labels: '{alertname="PuffinReplicaLimitReached"}', value: 1}
   - name: one quota fills up, and another refuses briefly
     interval: 15s
     input_series:

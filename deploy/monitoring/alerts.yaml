@@ -181,6 +181,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has little heap left for segments. From 75%, it refuses the appends of long logs."
           action: Truncate or delete logs, drop abandoned consumers, or raise -Xmx.
+      - alert: PuffinReplicaLimitReached
+        expr: puffin_replica_limit_used_ratio >= 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is at its replica limit. It refuses new logs, and the appends of logs that have moved since their last truncation."
+          action: Raise -Xmx or add nodes, truncate or delete logs, or drop abandoned consumers. An owner group needs about eight replicas for each of its logs.
       - alert: PuffinLogAtLimit
         expr: max(puffin_logs_at_limit) > 0
         for: 1m

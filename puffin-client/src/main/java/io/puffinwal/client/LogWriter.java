@@ -76,6 +76,39 @@ public interface LogWriter extends AutoCloseable {
   long getCommittedEndSequence();
 
   /**
+   * Returns the position after the records below {@code endSequence}. Performs no I/O.
+   *
+   * @throws IllegalArgumentException if the value is negative or exceeds {@link
+   *     #getCommittedEndSequence}
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default RecordPosition getPosition(long endSequence) {
+    throw createUnsupportedException("getPosition");
+  }
+
+  /**
+   * Returns false if the log's committed records end before {@code position}, or if another open
+   * has written the last record below it. Only the sequence is compared for a restored record, and
+   * for one whose epoch has expired. Performs no I/O.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default boolean containsPosition(RecordPosition position) {
+    throw createUnsupportedException("containsPosition");
+  }
+
+  /**
+   * Counts the closed segments that have records from {@code startSequenceInclusive} on. Each open
+   * and each move of the log closes a segment, which counts towards the nodes' replica limit until
+   * its records are truncated. Performs no I/O.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default int countClosedSegments(long startSequenceInclusive) {
+    throw createUnsupportedException("countClosedSegments");
+  }
+
+  /**
    * Returns a time that no timestamp of the log's records exceeds, including those of earlier
    * epochs and of pending appends. Read it once a record has committed, and pass it to {@link
    * #raiseTimestamp} of the log that gets the record's effect. Performs no I/O. Only an append that

@@ -127,11 +127,11 @@ final class LogFollower<S extends LogState> {
       onCaughtUp.run();
       onCaughtUp = null;
     }
-    if (writer != null && nextSequence == writer.getSettledEndSequence()) {
+    if (writer != null && !replica.isSettledBy(writer)) {
+      explainUnsettledRecords(writer, nextSequence);
+    } else if (writer != null && nextSequence == writer.getSettledEndSequence()) {
       stop();
       requireNonNull(onReplayed).accept(replica);
-    } else if (writer != null && nextSequence > writer.getSettledEndSequence()) {
-      explainExcessRecords(writer, nextSequence);
     } else if (stream == null && (writer != null || needsTail)) {
       PageSubscriber subscriber =
           new PageSubscriber(scope, this::applyPage, this::handleStreamFailure);
@@ -169,16 +169,16 @@ final class LogFollower<S extends LogState> {
         });
   }
 
-  /** Only a later owner, or another history of the log, has records beyond the settled end. */
-  private void explainExcessRecords(LogWriter openedWriter, long nextSequence) {
+  /** Only a later owner, or another history of the log, has records that are not settled. */
+  private void explainUnsettledRecords(LogWriter openedWriter, long nextSequence) {
     scope.handleResult(
         openedWriter.verifyOwnership(),
         verified ->
             onFailure.accept(
                 new IllegalStateException(
-                    ("Snapshot or standby is ahead of its log: log=%s stateEndSequence=%d"
-                            + " logEndSequence=%d. Restore the log and its snapshot from the same"
-                            + " time.")
+                    ("Snapshot or standby is ahead of its log, or has records that the log has lost:"
+                            + " log=%s stateEndSequence=%d logEndSequence=%d. If the error repeats,"
+                            + " restore the log and its snapshot from the same time.")
                         .formatted(logName, nextSequence, openedWriter.getSettledEndSequence()))),
         failure -> retryIfUnavailable(failure, this::advance));
   }

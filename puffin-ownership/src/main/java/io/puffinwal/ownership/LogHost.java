@@ -29,7 +29,7 @@ final class LogHost<S extends LogState> implements Worker.Factory {
       Executor executor,
       Duration callbackTimeout) {}
 
-  private static final Duration STORE_TIMEOUT = Duration.ofMinutes(5);
+  static final Duration STORE_TIMEOUT = Duration.ofMinutes(5);
   private static final int CHECKS_PER_CALLBACK_TIMEOUT = 8;
 
   final PuffinClient client;
@@ -41,6 +41,11 @@ final class LogHost<S extends LogState> implements Worker.Factory {
 
   /** Bounds the memory of the snapshots that are being saved. */
   final TaskLimiter snapshotLimiter;
+
+  /** The same for small states, of which a shortage can make thousands due at once. */
+  final TaskLimiter smallSnapshotLimiter;
+
+  final SnapshotMonitor snapshotMonitor;
 
   final LongAdder replayedPageCount = new LongAdder();
   final LongAdder takeoverCount = new LongAdder();
@@ -61,6 +66,8 @@ final class LogHost<S extends LogState> implements Worker.Factory {
     scope = new TaskScope(loop, loop);
     standbyPacer = new StandbyPacer(loop);
     snapshotLimiter = new TaskLimiter(loop, 4, STORE_TIMEOUT);
+    smallSnapshotLimiter = new TaskLimiter(loop, 32, STORE_TIMEOUT);
+    snapshotMonitor = new SnapshotMonitor(scope);
     // Counting checks instead of time ignores a pause of the whole process.
     scope.schedulePeriodically(
         settings.callbackTimeout().toNanos() / CHECKS_PER_CALLBACK_TIMEOUT,
@@ -96,6 +103,22 @@ final class LogHost<S extends LogState> implements Worker.Factory {
   long countReadPages() {
     return replayedPageCount.sum()
         + (settings.snapshotStore() instanceof LogSnapshotStore store ? store.getPageCount() : 0);
+  }
+
+  /**
+   * Returns a future with true once the store holds {@code snapshot}, or with false if it has kept
+   * another. {@link SnapshotStore#saveSnapshot} succeeds in both cases. Thread-safe.
+   */
+  CompletableFuture<Boolean> saveSnapshot(String logName, Snapshot snapshot) {
+    SnapshotStore store = settings.snapshotStore();
+    if (store instanceof LogSnapshotStore logStore) {
+      return callStore(() -> logStore.trySaveSnapshot(logName, snapshot));
+    }
+    SnapshotIdentity identity = SnapshotIdentity.ofSnapshot(snapshot);
+    return callStore(() -> store.saveSnapshot(logName, snapshot))
+        .thenCompose(saved -> callStore(() -> store.loadSnapshot(logName)))
+        .thenApplyAsync(
+            stored -> stored.filter(identity::matchesSnapshot).isPresent(), settings.executor());
   }
 
   /** Calls the snapshot store, which is application code and may block. Thread-safe. */

@@ -1,12 +1,15 @@
 package io.puffinwal.ownership;
 
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.RecordPosition;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A {@link LogState} and its position in the log. Confined to the log's serial executor. */
@@ -14,11 +17,21 @@ final class LogReplica<S extends LogState> {
   /** Makes empty records count towards a snapshot too. */
   private static final int RECORD_OVERHEAD_BYTES = 32;
 
+  /** A log may forget the opens before these. */
+  private static final int MAX_POSITION_COUNT = 256;
+
   private final S state;
+
+  /**
+   * The last position of each open that the snapshot or a page has ended with. The latest is not
+   * enough, because a tail that starts after a lost record reads valid ones.
+   */
+  private final List<RecordPosition> positions = new ArrayList<>();
+
   private long nextSequence;
   private long snapshotEndSequence;
   private int snapshotBytes;
-  private long appliedRecordCount;
+  private long maxRecordBytes;
   private long appliedBytes;
 
   LogReplica(S state) {
@@ -33,7 +46,7 @@ final class LogReplica<S extends LogState> {
     return nextSequence;
   }
 
-  /** Returns the end of the snapshot that was last loaded or created, or 0. */
+  /** Returns the end of the snapshot that was loaded, or 0. */
   long getSnapshotEndSequence() {
     return snapshotEndSequence;
   }
@@ -46,9 +59,15 @@ final class LogReplica<S extends LogState> {
     return appliedBytes;
   }
 
-  /** Returns the size of the records from {@code startSequence} on, by their mean size. */
-  long estimateBytesSince(long startSequence) {
-    return (nextSequence - startSequence) * (appliedBytes / Math.max(1, appliedRecordCount));
+  /** Returns an upper bound of the size of the applied records from {@code startSequence} on. */
+  long computeMaxBytesSince(long startSequence) {
+    return (long)
+        Math.min((double) appliedBytes, (double) (nextSequence - startSequence) * maxRecordBytes);
+  }
+
+  /** Returns true if the open of {@code writer} has settled every record of this state. */
+  boolean isSettledBy(LogWriter writer) {
+    return positions.stream().allMatch(writer::containsPosition);
   }
 
   void loadSnapshot(Snapshot snapshot) {
@@ -60,18 +79,30 @@ final class LogReplica<S extends LogState> {
     nextSequence = snapshot.endSequence();
     snapshotEndSequence = nextSequence;
     snapshotBytes = snapshot.state().length;
+    addPosition(snapshot.getPosition());
   }
 
-  Snapshot createSnapshot(long timestampMillis) throws IOException {
+  Snapshot createSnapshot(LogWriter writer) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     state.writeSnapshot(new DataOutputStream(bytes));
-    snapshotEndSequence = nextSequence;
-    snapshotBytes = bytes.size();
-    return new Snapshot(nextSequence, bytes.toByteArray(), timestampMillis);
+    return new Snapshot(
+        writer.getPosition(nextSequence), bytes.toByteArray(), writer.getLastTimestampMillis());
   }
 
   void applyPage(List<LogRecord> page) {
     page.forEach(record -> applyRecord(record.sequence(), record.payload()));
+    addPosition(RecordPosition.ofPage(page));
+  }
+
+  private void addPosition(RecordPosition position) {
+    positions.removeIf(
+        earlier ->
+            earlier.epoch() == position.epoch()
+                && earlier.openTimeMillis() == position.openTimeMillis());
+    positions.add(position);
+    if (positions.size() > MAX_POSITION_COUNT) {
+      positions.remove(0);
+    }
   }
 
   void applyRecord(long sequence, byte[] payload) {
@@ -82,7 +113,7 @@ final class LogReplica<S extends LogState> {
     }
     state.applyRecord(sequence, payload);
     nextSequence++;
-    appliedRecordCount++;
+    maxRecordBytes = Math.max(maxRecordBytes, payload.length + RECORD_OVERHEAD_BYTES);
     appliedBytes += payload.length + RECORD_OVERHEAD_BYTES;
   }
 }

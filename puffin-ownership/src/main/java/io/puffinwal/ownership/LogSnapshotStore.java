@@ -7,14 +7,12 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
-import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.TruncatedException;
+import io.puffinwal.ownership.SnapshotLog.StoredSnapshot;
 import io.puffinwal.ownership.internal.group.GroupLogNames;
-import io.puffinwal.ownership.internal.io.Chunk;
 import io.puffinwal.ownership.internal.io.Message;
 import io.puffinwal.ownership.internal.io.MessageAssembler;
-import io.puffinwal.ownership.internal.io.MessageWriter;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.util.List;
 import java.util.Optional;
@@ -23,44 +21,43 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 
-/**
- * Keeps each snapshot as one message, whose tag is its end sequence, in a log of its own.
- *
- * <p>A save opens that log, which fences every other save, and appends only if the last complete
- * message is older. The ends of the complete messages therefore increase. It truncates only below a
- * complete message, so an interrupted save leaves the previous snapshot intact. Thread-safe.
- */
+/** Keeps the snapshots of each log in a {@link SnapshotLog} of its own. Thread-safe. */
 final class LogSnapshotStore implements SnapshotStore {
-  private static final int PAGE_BYTES = 4 << 20;
-
-  /** The last record of a complete message. */
-  private record LastChunk(LogRecord record, Chunk header) {
-    long getFirstSequence() {
-      return record.sequence() - header.index();
-    }
-  }
+  static final int PAGE_BYTES = 4 << 20;
 
   private final PuffinClient client;
   private final String prefix;
   private final Executor executor;
+  private final Executor checkExecutor;
   private final LongAdder pageCount = new LongAdder();
 
-  /** {@code executor} copies the snapshots, which would delay the client's I/O threads. */
-  LogSnapshotStore(PuffinClient client, String groupName, Executor executor) {
+  /**
+   * @param executor copies the snapshots, which would delay the client's I/O threads
+   * @param checkExecutor runs each task after {@link SnapshotSave#CHECK_INTERVAL}
+   */
+  LogSnapshotStore(
+      PuffinClient client, String groupName, Executor executor, Executor checkExecutor) {
     this.client = client;
     this.executor = executor;
+    this.checkExecutor = checkExecutor;
     prefix = "_snapshots/" + groupName + "/";
   }
 
   @Override
   public CompletableFuture<Void> saveSnapshot(String logName, Snapshot snapshot) {
+    return trySaveSnapshot(logName, snapshot).thenAccept(isStored -> {});
+  }
+
+  /** Like {@link #saveSnapshot}. Returns a future with false if a later snapshot is stored. */
+  CompletableFuture<Boolean> trySaveSnapshot(String logName, Snapshot snapshot) {
+    String snapshotLog = getSnapshotLog(logName);
     return client
-        .openWriter(getSnapshotLog(logName))
+        .openWriter(snapshotLog)
         .thenCompose(
             writer ->
-                appendUnlessSuperseded(writer, snapshot)
-                    .thenCompose(writer::truncateLog)
-                    .whenComplete((result, failure) -> writer.close()));
+                new SnapshotSave(
+                        writer, client.openReader(snapshotLog), snapshot, executor, checkExecutor)
+                    .start());
   }
 
   @Override
@@ -70,13 +67,17 @@ final class LogSnapshotStore implements SnapshotStore {
         .getRange()
         .thenCompose(
             range ->
-                findLastChunk(reader, range.startSequenceInclusive(), range.endSequenceExclusive()))
+                SnapshotLog.findLatestSnapshot(
+                    reader, range.startSequenceInclusive(), range.endSequenceExclusive()))
         .thenComposeAsync(
-            last ->
-                last.isEmpty()
+            stored ->
+                stored.isEmpty()
                     ? completedFuture(Optional.<Snapshot>empty())
                     : readChunks(
-                        reader, new MessageAssembler(), last.get().getFirstSequence(), last.get()),
+                        reader,
+                        new MessageAssembler(),
+                        stored.get().lastChunk().getFirstSequence(),
+                        stored.get()),
             executor)
         .exceptionallyCompose(
             failure -> {
@@ -103,68 +104,25 @@ final class LogSnapshotStore implements SnapshotStore {
         : prefix + UUID.nameUUIDFromBytes(logName.getBytes(UTF_8));
   }
 
-  /** Returns the first sequence of the latest snapshot. */
-  private CompletableFuture<Long> appendUnlessSuperseded(LogWriter writer, Snapshot snapshot) {
-    try {
-      // A restore to some time must not have a snapshot without the records that it covers.
-      writer.raiseTimestamp(snapshot.timestampMillis());
-    } catch (IllegalArgumentException e) {
-      // A log with future timestamps still needs its snapshots, and its opens warn of those.
-    }
-    return findLastChunk(
-            client.openReader(writer.getName()),
-            writer.getStartSequence(),
-            writer.getSettledEndSequence())
-        .thenComposeAsync(
-            last ->
-                last.isPresent() && last.get().header().tag() >= snapshot.endSequence()
-                    ? completedFuture(last.get().getFirstSequence())
-                    : new MessageWriter(writer, executor)
-                        .appendMessage(new Message(snapshot.endSequence(), snapshot.state())),
-            executor);
-  }
-
-  /** Searches backwards, and skips the messages of interrupted saves. */
-  private static CompletableFuture<Optional<LastChunk>> findLastChunk(
-      LogReader reader, long startSequence, long endSequence) {
-    if (endSequence <= startSequence) {
-      return completedFuture(Optional.empty());
-    }
-    return reader
-        .readRecords(endSequence - 1, endSequence, 1)
-        .thenCompose(
-            records -> {
-              LogRecord record = records.get(0);
-              LastChunk last = new LastChunk(record, Chunk.decodeHeader(record.payload()));
-              if (last.getFirstSequence() < startSequence) {
-                throw new IllegalStateException(
-                    "Snapshot log was truncated inside a snapshot: log=%s startSequence=%d"
-                        .formatted(reader.getName(), startSequence));
-              }
-              return last.header().isLast()
-                  ? completedFuture(Optional.of(last))
-                  : findLastChunk(reader, startSequence, last.getFirstSequence());
-            });
-  }
-
   private CompletableFuture<Optional<Snapshot>> readChunks(
-      LogReader reader, MessageAssembler assembler, long nextSequence, LastChunk last) {
-    if (nextSequence < last.record().sequence()) {
+      LogReader reader, MessageAssembler assembler, long nextSequence, StoredSnapshot stored) {
+    LogRecord last = stored.lastChunk().record();
+    if (nextSequence < last.sequence()) {
       return reader
-          .readRecords(nextSequence, last.record().sequence(), PAGE_BYTES)
+          .readRecords(nextSequence, last.sequence(), PAGE_BYTES)
           .thenComposeAsync(
               (List<LogRecord> records) -> {
                 pageCount.increment();
                 records.forEach(record -> assembler.addRecord(record.payload()));
-                return readChunks(reader, assembler, nextSequence + records.size(), last);
+                return readChunks(reader, assembler, nextSequence + records.size(), stored);
               },
               executor);
     }
     pageCount.increment();
-    Message message = assembler.addRecord(last.record().payload());
+    Message message = assembler.addRecord(last.payload());
     if (message == null) {
       throw new IllegalStateException("Snapshot lacks a record: log=" + reader.getName());
     }
-    return completedFuture(Optional.of(new Snapshot(message.tag(), message.body())));
+    return completedFuture(Optional.of(new Snapshot(stored.position(), message.body(), 0)));
   }
 }

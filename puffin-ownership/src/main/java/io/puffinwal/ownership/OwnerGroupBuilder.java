@@ -225,7 +225,11 @@ public final class OwnerGroupBuilder<S extends LogState> {
         new LogHost.Settings<>(
             stateFactory,
             snapshotStore == null
-                ? new LogSnapshotStore(client, names.groupName(), executor)
+                ? new LogSnapshotStore(
+                    client,
+                    names.groupName(),
+                    executor,
+                    check -> loop.schedule(SnapshotSave.CHECK_INTERVAL.toNanos(), check))
                 : snapshotStore,
             snapshotIntervalBytes,
             executor,

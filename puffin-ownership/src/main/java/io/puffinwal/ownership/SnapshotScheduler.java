@@ -3,6 +3,7 @@ package io.puffinwal.ownership;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.ownership.internal.io.TaskLimiter;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes an owner's snapshots, and truncates its log after each is durable. Confined to the log's
- * serial executor.
+ * Takes an owner's snapshots, and truncates its log after the store has kept each. Confined to the
+ * log's serial executor, unless a method says otherwise.
  */
 final class SnapshotScheduler<S extends LogState> {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotScheduler.class);
@@ -26,16 +27,24 @@ final class SnapshotScheduler<S extends LogState> {
   /** Each attempt can make the allocations of other threads fail too. */
   private static final long OUT_OF_MEMORY_RETRY_DELAY_NANOS = Duration.ofMinutes(5).toNanos();
 
+  private static final int MAX_SMALL_STATE_BYTES = 32 << 10;
+
   private final LogHost<S> host;
   private final TaskScope scope;
   private final LogWriter writer;
   private final LogReplica<S> replica;
-  private final long intervalBytes;
+  private final SnapshotTrigger trigger;
 
-  /** A lower bound of the end of the latest durable snapshot. */
-  private long savedEndSequence;
+  /** The replica's applied bytes at the end of the latest durable snapshot. */
+  private long savedBytes;
 
-  /** Set from the request of a snapshot until its save has ended. */
+  /** The last snapshot's size less the bytes applied before it. Unknown sizes count as large. */
+  private long stateOffsetBytes;
+
+  /** True if the last snapshot and the records after it are small together. */
+  private volatile boolean isStateSmall;
+
+  /** Set from the request of a snapshot until its save has ended. Guarded by this. */
   private @Nullable CompletableFuture<Boolean> task;
 
   /** {@code phase}, from 0 to 1, keeps logs with equal traffic from taking snapshots together. */
@@ -45,34 +54,73 @@ final class SnapshotScheduler<S extends LogState> {
     this.scope = scope;
     this.writer = writer;
     this.replica = replica;
-    intervalBytes = (long) (host.settings.snapshotIntervalBytes() * (1 - phase / 4));
-    savedEndSequence = Math.max(writer.getStartSequence(), replica.getSnapshotEndSequence());
+    trigger =
+        new SnapshotTrigger(
+            writer, (long) (host.settings.snapshotIntervalBytes() * (1 - phase / 4)));
+    long savedEndSequence = Math.max(writer.getStartSequence(), replica.getSnapshotEndSequence());
+    trigger.setSavedEndSequence(savedEndSequence);
+    trigger.setSnapshotBytes(replica.getSnapshotBytes());
+    savedBytes = replica.getAppliedBytes() - replica.computeMaxBytesSince(savedEndSequence);
+    stateOffsetBytes =
+        replica.getSnapshotEndSequence() > 0 ? replica.getSnapshotBytes() : Integer.MAX_VALUE;
   }
 
   void start() {
     // The previous owner may have stopped between its snapshot and its truncation.
-    scheduleTruncation(savedEndSequence, TRUNCATION_DELAY_NANOS);
+    scheduleTruncation(trigger.getSavedEndSequence(), TRUNCATION_DELAY_NANOS);
     checkThreshold();
+    host.snapshotMonitor.addScheduler(this);
   }
 
-  void stop() {
+  /** Releases the permit of the current snapshot, if any. Thread-safe. */
+  synchronized void stop() {
     if (task != null) {
       task.complete(true);
     }
   }
 
-  /** A large state raises the threshold, so snapshots at most double the bytes written. */
+  /** Returns true if the ownership has ended. Thread-safe. */
+  boolean stopIfClosed() {
+    boolean isClosed = scope.isClosed();
+    if (isClosed) {
+      stop();
+    }
+    return isClosed;
+  }
+
+  /** Thread-safe. */
+  SnapshotTrigger getTrigger() {
+    return trigger;
+  }
+
+  /** Thread-safe. */
+  synchronized boolean isIdle() {
+    return task == null;
+  }
+
+  /**
+   * Does nothing while a snapshot is requested, being saved or about to be retried. Thread-safe.
+   */
+  synchronized void requestSnapshot() {
+    if (task == null && !scope.isClosed()) {
+      TaskLimiter limiter = isStateSmall ? host.smallSnapshotLimiter : host.snapshotLimiter;
+      task = limiter.submitTask(() -> scope.execute(this::saveSnapshot));
+    }
+  }
+
+  /** Counts the records that were applied, and requests a snapshot at the interval. */
   void checkThreshold() {
-    long thresholdBytes = Math.max(Math.max(1, intervalBytes), replica.getSnapshotBytes());
-    if (task == null && replica.estimateBytesSince(savedEndSequence) >= thresholdBytes) {
-      task = host.snapshotLimiter.submitTask(() -> scope.execute(this::saveSnapshot));
+    isStateSmall = stateOffsetBytes + replica.getAppliedBytes() <= MAX_SMALL_STATE_BYTES;
+    trigger.setUnsavedBytes(replica.getAppliedBytes() - savedBytes);
+    if (trigger.hasReachedInterval()) {
+      requestSnapshot();
     }
   }
 
   private void saveSnapshot() {
     Snapshot snapshot;
     try {
-      snapshot = replica.createSnapshot(writer.getLastTimestampMillis());
+      snapshot = replica.createSnapshot(writer);
     } catch (IOException | RuntimeException e) {
       handleFailure(e, RETRY_DELAY_NANOS);
       return;
@@ -81,18 +129,32 @@ final class SnapshotScheduler<S extends LogState> {
       handleFailure(e, OUT_OF_MEMORY_RETRY_DELAY_NANOS);
       return;
     }
+    trigger.setSnapshotBytes(snapshot.state().length);
     long endSequence = snapshot.endSequence();
+    long appliedBytes = replica.getAppliedBytes();
+    stateOffsetBytes = snapshot.state().length - appliedBytes;
     scope.handleResult(
-        host.callStore(
-            () -> host.settings.snapshotStore().saveSnapshot(writer.getName(), snapshot)),
-        saved -> {
-          host.snapshotCount.increment();
-          savedEndSequence = endSequence;
-          scheduleTruncation(endSequence, TRUNCATION_DELAY_NANOS);
-          stop();
-          allowNextSnapshot();
-        },
+        host.saveSnapshot(writer.getName(), snapshot),
+        isStored -> finishSave(endSequence, appliedBytes, isStored),
         failure -> handleFailure(failure, RETRY_DELAY_NANOS));
+  }
+
+  private void finishSave(long endSequence, long appliedBytes, boolean isStored) {
+    if (!isStored) {
+      handleFailure(
+          new IllegalStateException(
+              "The store has kept another snapshot, of a successor or of records that the log has lost: endSequence="
+                  + endSequence),
+          RETRY_DELAY_NANOS);
+      return;
+    }
+    host.snapshotCount.increment();
+    savedBytes = appliedBytes;
+    trigger.setSavedEndSequence(endSequence);
+    trigger.setUnsavedBytes(replica.getAppliedBytes() - savedBytes);
+    scheduleTruncation(endSequence, TRUNCATION_DELAY_NANOS);
+    stop();
+    allowNextSnapshot();
   }
 
   private void handleFailure(Throwable cause, long retryDelayNanos) {
@@ -104,7 +166,9 @@ final class SnapshotScheduler<S extends LogState> {
   }
 
   private void allowNextSnapshot() {
-    task = null;
+    synchronized (this) {
+      task = null;
+    }
     checkThreshold();
   }
 
@@ -131,7 +195,7 @@ final class SnapshotScheduler<S extends LogState> {
         startSequence,
         cause);
     host.snapshotFailureCount.increment();
-    if (startSequence == savedEndSequence) {
+    if (startSequence == trigger.getSavedEndSequence()) {
       scheduleTruncation(startSequence, RETRY_DELAY_NANOS);
     }
   }

@@ -4,10 +4,12 @@ import io.puffinwal.client.PuffinClient;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps the latest snapshot of each log of a group. The group truncates a log once its snapshot is
- * saved, so the store must be as durable as the log, and shared by all members.
+ * saved, so the store must be as durable as the log, and shared by all members. The group first
+ * loads that snapshot again, because the store may have kept a later one of records that were lost.
  *
  * <p>The group calls it concurrently on its callback executor, and treats a future that is
  * incomplete after five minutes as failed.
@@ -19,7 +21,12 @@ public interface SnapshotStore {
    * was truncated before it came into the group.
    */
   static SnapshotStore createDefault(PuffinClient client, String groupName) {
-    return new LogSnapshotStore(client, groupName, ForkJoinPool.commonPool());
+    return new LogSnapshotStore(
+        client,
+        groupName,
+        ForkJoinPool.commonPool(),
+        CompletableFuture.delayedExecutor(
+            SnapshotSave.CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
   }
 
   /**

@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.ownership.internal.io.Message;
+import io.puffinwal.ownership.internal.io.MessageAssembler;
 import io.puffinwal.testkit.TestCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LogSnapshotStoreTest {
@@ -71,6 +77,68 @@ class LogSnapshotStoreTest {
   }
 
   @Test
+  void keepsThePositionOfASnapshotOfAnySize() {
+    long endSequence = 0;
+    for (int sizeBytes : new int[] {0, CHUNK_BYTES, CHUNK_BYTES + 1, 1}) {
+      Snapshot snapshot = addPosition(createSnapshot(++endSequence, sizeBytes));
+      store.saveSnapshot("log", snapshot).join();
+      assertStored("log", snapshot);
+    }
+
+    LogRange range = client.openReader(SNAPSHOT_LOG).getRange().join();
+    assertThat(range.endSequenceExclusive() - range.startSequenceInclusive()).isEqualTo(2);
+  }
+
+  /** Release 0.4.0 loads the last complete message, wherever a save was interrupted. */
+  @Test
+  void positionNeverEndsABatchAsACompleteMessage() {
+    for (int sizeBytes : new int[] {1, CHUNK_BYTES + 1}) {
+      Snapshot snapshot = addPosition(createSnapshot(sizeBytes, sizeBytes));
+      store.saveSnapshot("log", snapshot).join();
+
+      var assembler = new MessageAssembler();
+      List<Message> messages = new ArrayList<>();
+      for (LogRecord record : readRecords(SNAPSHOT_LOG)) {
+        Message message = assembler.addRecord(record.payload());
+        if (message != null && record.endsBatch()) {
+          messages.add(message);
+        }
+      }
+      assertThat(messages).extracting(Message::tag).containsExactly(snapshot.endSequence());
+      assertThat(messages.getFirst().body()).isEqualTo(snapshot.state());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, true", "3, false"})
+  void continuesAnInterruptedSaveOnlyIfItsRecordsAreEqual(int storedCount, boolean isEqual) {
+    Snapshot snapshot = addPosition(createSnapshot(30, 3 * CHUNK_BYTES));
+    store.saveSnapshot("other", snapshot).join();
+    store.saveSnapshot("log", createSnapshot(10, 1)).join();
+    LogWriter writer = client.openWriter(SNAPSHOT_LOG).join();
+    for (LogRecord record : readRecords("_snapshots/group/other").subList(0, storedCount)) {
+      writer.appendRecord(record.payload()).join();
+    }
+    snapshot.state()[CHUNK_BYTES + 1] += (byte) (isEqual ? 0 : 1);
+
+    store.saveSnapshot("log", snapshot).join();
+
+    assertStored("log", snapshot);
+    assertThat(client.openReader(SNAPSHOT_LOG).getRange().join().startSequenceInclusive())
+        .isEqualTo(isEqual ? 1 : 1 + storedCount);
+  }
+
+  @Test
+  void snapshotOfAnotherOpenReplacesOneWithTheSameEnd() {
+    store.saveSnapshot("log", new Snapshot(5, new byte[] {1}, 0, 2, 1000)).join();
+    var replacement = new Snapshot(5, new byte[] {2}, 0, 2, 2000);
+
+    store.saveSnapshot("log", replacement).join();
+
+    assertStored("log", replacement);
+  }
+
+  @Test
   void refusesASnapshotThatLacksItsFirstRecord() {
     store.saveSnapshot("log", createSnapshot(10, 2 * CHUNK_BYTES)).join();
     client.openWriter(SNAPSHOT_LOG).join().truncateLog(1).join();
@@ -91,8 +159,23 @@ class LogSnapshotStoreTest {
 
   private void assertStored(String logName, Snapshot expected) {
     Snapshot loaded = store.loadSnapshot(logName).join().orElseThrow();
-    assertThat(loaded.endSequence()).isEqualTo(expected.endSequence());
+    assertThat(loaded.getPosition()).isEqualTo(expected.getPosition());
     assertThat(loaded.state()).isEqualTo(expected.state());
+  }
+
+  private List<LogRecord> readRecords(String logName) {
+    var reader = client.openReader(logName);
+    LogRange range = reader.getRange().join();
+    List<LogRecord> records = new ArrayList<>();
+    try (var iterator =
+        reader.iterateRecords(range.startSequenceInclusive(), range.endSequenceExclusive())) {
+      iterator.forEachRemaining(records::add);
+    }
+    return records;
+  }
+
+  private static Snapshot addPosition(Snapshot snapshot) {
+    return new Snapshot(snapshot.endSequence(), snapshot.state(), 0, 7, 1234);
   }
 
   private static Snapshot createSnapshot(long endSequence, int sizeBytes) {

@@ -99,8 +99,8 @@ class OwnerGroupTest {
       waitUntil(() -> group.getMetrics().snapshotCount() > 0);
       assertThat(effectMillis).isGreaterThanOrEqualTo(causeMillis);
       assertThat(client.openReader("_snapshots/counters/" + LOG_NAME).readRecords(0, 1, 1).join())
-          .singleElement()
-          .matches(record -> record.timestampMillis() >= effectMillis);
+          .hasSize(2)
+          .allMatch(record -> record.timestampMillis() >= effectMillis);
     }
   }
 

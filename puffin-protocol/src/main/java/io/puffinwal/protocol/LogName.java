@@ -85,7 +85,12 @@ public final class LogName implements Comparable<LogName> {
 
   /** Returns true for a log that {@code puffin-ownership} keeps for itself. */
   public boolean isInternal() {
-    return startsWith(SNAPSHOT_PREFIX) || startsWith(GROUP_PREFIX);
+    return isSnapshotLog() || startsWith(GROUP_PREFIX);
+  }
+
+  /** Returns true for an {@linkplain #isInternal internal} log that holds snapshots. */
+  public boolean isSnapshotLog() {
+    return startsWith(SNAPSHOT_PREFIX);
   }
 
   public boolean isRegister() {

@@ -28,9 +28,10 @@ import org.slf4j.LoggerFactory;
  * Decides what a node stores. Truncations, deletions, commits and seals of existing replicas need
  * no decision, because they are how space is freed. Not thread-safe.
  *
- * <p>As the disk fills, it refuses in this order: repair, urgent repair, live records, the records
- * of a draining segment or an internal log and new logs, and recovered tails. {@link ReplicaLimit}
- * has the order for the heap, in which a writer is also refused what no quorum has heap for.
+ * <p>As the disk fills, it refuses in this order: repair, urgent repair, live records, snapshots,
+ * the records of a draining segment or another internal log and new logs, and recovered tails.
+ * {@link ReplicaLimit} has the order for the heap, in which a writer is also refused what no quorum
+ * has heap for.
  */
 public final class AdmissionPolicy {
   /** The origin of records. */
@@ -114,7 +115,13 @@ public final class AdmissionPolicy {
     if (lacksDiskSpace(id, replica != null && replica.isDraining)) {
       return Cause.DISK;
     }
-    return refusesFirstRecord(id, ReplicaTable.getStateOrEmpty(replica)) ? Cause.HEAP : null;
+    if (!refusesFirstRecord(id, ReplicaTable.getStateOrEmpty(replica))) {
+      return null;
+    }
+    if (replica != null) {
+      heap.recordFirstRecordRefusal(replica);
+    }
+    return Cause.HEAP;
   }
 
   /**
@@ -123,8 +130,22 @@ public final class AdmissionPolicy {
    * consumer group commits only after its assignment.
    */
   private boolean lacksDiskSpace(QuorumLogId id, boolean isDraining) {
-    return store.isFull()
-        && (!(isDraining || id.name().isInternal()) || store.isReserveExhausted());
+    if (!store.isFull()) {
+      return false;
+    }
+    if (!isDraining && id.name().isSnapshotLog() && isSnapshotReserveExhausted()) {
+      return true;
+    }
+    return !(isDraining || id.name().isInternal()) || store.isReserveExhausted();
+  }
+
+  /**
+   * The reserve is a twelfth of the capacity. Snapshots leave a quarter of it, so that they cannot
+   * stop the heartbeats and elections of any group.
+   */
+  private boolean isSnapshotReserveExhausted() {
+    StoreStatistics statistics = store.getStatistics();
+    return statistics.usedBytes() >= statistics.nearlyFullBytes() + statistics.capacityBytes() / 8;
   }
 
   private static @Nullable ExceededQuota findExceededQuota(Replica segment, long nowNanos) {
@@ -239,7 +260,10 @@ public final class AdmissionPolicy {
 
   /** Returns true if a writer's binding may create a replica. */
   boolean admitsSegment(QuorumLogId id) {
-    return !lacksDiskSpace(id, /* isDraining= */ false) && hasHeapForSegment(id.partition());
+    return !lacksDiskSpace(id, /* isDraining= */ false)
+        && (id.name().isInternal()
+            ? !heap.refusesSegment(id.name())
+            : hasHeapForSegment(id.partition()));
   }
 
   /** Returns true if {@link #admitsSegment} holds for every log in {@code partition}. */
@@ -286,7 +310,9 @@ public final class AdmissionPolicy {
     QuorumLogId id = ((QuorumLogRequest) request).id();
     boolean isNewLog = request instanceof Seal && id.isMetadataLog();
     boolean isHeapFull =
-        isNewLog ? heap.refusesLogs() : !id.isMetadataLog() && heap.refusesSegments();
+        isNewLog
+            ? heap.refusesLog(id.name())
+            : !id.isMetadataLog() && heap.refusesSegment(id.name());
     boolean isDiskFull =
         isNewLog
             && table.getReplicaCount() >= MIN_DISK_LIMITED_REPLICA_COUNT

@@ -23,6 +23,11 @@ import java.util.Set;
  *   <li>at 9/8 of the limit and its takeover reserve, every new segment, and so takeovers.
  * </ol>
  *
+ * <p>A group frees replicas only through its internal logs, so none of that applies to them. New
+ * replicas of snapshot logs are refused from 37/32, and those of the other internal logs from
+ * 75/64. A new snapshot log stays for good, so it is also refused once the replicas that do not
+ * free themselves reach 17/16. Snapshots therefore leave takeovers half of the last eighth.
+ *
  * <p>Cursors have a budget of their own, and only their excess counts as usage. From half of that
  * budget and 3/4 of the limit, it refuses new consumers. From the whole budget and 7/8, it refuses
  * a consumer's first cursor in a log. Held segments do not count for that, because only a cursor
@@ -59,6 +64,11 @@ public final class ReplicaLimit {
   /** Lets a relay complete a tail that a peer with a slightly lower usage has accepted. */
   private static final double RELAY_MARGIN_RATIO = 1.0 / 16;
 
+  private static final double MAX_SEGMENT_RATIO = 9.0 / 8;
+  private static final double MAX_SNAPSHOT_SEGMENT_RATIO = 37.0 / 32;
+  private static final double MAX_GROUP_SEGMENT_RATIO = 75.0 / 64;
+  private static final double MAX_SNAPSHOT_LOG_RATIO = 17.0 / 16;
+
   private final ReplicaTable table;
   private final long maxReplicaCount;
   private final SessionLimits limits;
@@ -68,6 +78,9 @@ public final class ReplicaLimit {
 
   /** The segments that have promised a recovery epoch, until their tombstones expire. */
   private final Set<QuorumLogId> recoveredIds = new ObjectOpenHashSet<>();
+
+  /** The empty segments whose first record was refused. */
+  private final Set<QuorumLogId> refusedIds = new ObjectOpenHashSet<>();
 
   private long entryBytes;
   private long cursorBytes;
@@ -96,6 +109,19 @@ public final class ReplicaLimit {
     } else if (state.promisedEpoch() == 0 && !state.isDeleted()) {
       recoveredIds.remove(id);
     }
+    if (!refusedIds.isEmpty() && !isEmptySegment(id, state)) {
+      refusedIds.remove(id);
+    }
+  }
+
+  void recordFirstRecordRefusal(Replica segment) {
+    if (!segment.isRemoved() && isEmptySegment(segment.getId(), segment.getState())) {
+      refusedIds.add(segment.getId());
+    }
+  }
+
+  private static boolean isEmptySegment(QuorumLogId id, ReplicaState state) {
+    return countSegment(id, state) > 0 && state.position().end() == 0;
   }
 
   private static boolean isRecovered(QuorumLogId id, ReplicaState state) {
@@ -161,12 +187,30 @@ public final class ReplicaLimit {
         >= limits.maxReplicaBytes();
   }
 
-  boolean refusesLogs() {
+  boolean refusesLog(LogName name) {
+    if (!name.isInternal()) {
+      return isAtLimit();
+    }
+    double temporaryRatio = (double) (tombstoneCount + refusedIds.size()) / maxReplicaCount;
+    return refusesSegment(name)
+        || (name.isSnapshotLog() && getUsedRatio() - temporaryRatio >= MAX_SNAPSHOT_LOG_RATIO);
+  }
+
+  private boolean isAtLimit() {
     return getUsedRatio() >= 1;
   }
 
+  boolean refusesSegment(LogName name) {
+    if (!name.isInternal()) {
+      return refusesSegments();
+    }
+    return exceedsReserves(
+        name.isSnapshotLog() ? MAX_SNAPSHOT_SEGMENT_RATIO : MAX_GROUP_SEGMENT_RATIO);
+  }
+
+  /** Returns true if only internal logs may get a new segment. */
   boolean refusesSegments() {
-    return exceedsReserves(9.0 / 8);
+    return exceedsReserves(MAX_SEGMENT_RATIO);
   }
 
   /** The takeover reserve and the recovered segments use the same heap, so they do not add up. */
@@ -181,7 +225,7 @@ public final class ReplicaLimit {
 
   /** Returns true if the expiry of tombstones may end refusals. */
   public boolean hasBlockingTombstones() {
-    return tombstoneCount > 0 && refusesLogs();
+    return tombstoneCount > 0 && isAtLimit();
   }
 
   /** Like {@link #refusesRecords}, for a relay for which a reader waits. */
@@ -199,7 +243,7 @@ public final class ReplicaLimit {
 
   /** Returns true if the segment {@code id} must stay empty at {@code level}. */
   boolean refusesRecords(QuorumLogId id, ReplicaState state, Level level) {
-    if (level == Level.LOW || state.position().end() > 0) {
+    if (level == Level.LOW || state.position().end() > 0 || id.name().isInternal()) {
       return false;
     }
     int otherCount = segmentCountsByName.getOrDefault(id.name(), 0) - countSegment(id, state);

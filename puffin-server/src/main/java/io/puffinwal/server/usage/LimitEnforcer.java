@@ -38,6 +38,9 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
   private static final int MAX_CHECKS_PER_TICK = 256;
   private static final int MAX_MEASUREMENTS_PER_TICK = 64;
 
+  /** Bounds the interrupted saves in a snapshot log, as a multiple of the log's limit. */
+  private static final int MAX_SNAPSHOT_LOG_FACTOR = 8;
+
   /**
    * A tracked log is in {@code checkQueue} or {@code measurementQueue}, is being measured, or has a
    * retry timer.
@@ -72,6 +75,22 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
 
     long estimateBytes() {
       return Math.max(0, otherBytes + LogMeasurement.getWrittenBytes(segment));
+    }
+
+    long countLimitedBytes() {
+      return countLimitedBytes(otherBytes);
+    }
+
+    /**
+     * Returns the size to which the limit applies. For a snapshot log that is the current save,
+     * which has a segment of its own, because only a complete save frees the earlier ones.
+     */
+    long countLimitedBytes(long otherSegmentBytes) {
+      long segmentBytes = LogMeasurement.getWrittenBytes(segment);
+      long totalBytes = Math.max(0, otherSegmentBytes + segmentBytes);
+      return name.isSnapshotLog()
+          ? Math.max(Math.min(segmentBytes, totalBytes), totalBytes / MAX_SNAPSHOT_LOG_FACTOR)
+          : totalBytes;
     }
   }
 
@@ -155,7 +174,7 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
       return;
     }
     log.limitBytes = limitBytes;
-    setRefused(log, log.isRefused && log.estimateBytes() >= limitBytes);
+    setRefused(log, log.isRefused && log.countLimitedBytes() >= limitBytes);
     log.retryTicks = 0;
     if (!log.isMeasuring) {
       queueMeasurement(log);
@@ -206,7 +225,7 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
   }
 
   private void checkLog(LimitedLog log) {
-    long headroomBytes = log.limitBytes - log.estimateBytes();
+    long headroomBytes = log.limitBytes - log.countLimitedBytes();
     if (headroomBytes <= 0) {
       measurementQueue.addFirst(log);
     } else {
@@ -247,12 +266,12 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
     boolean isComplete = coverage == LogMeasurement.Coverage.COMPLETE;
     boolean isPartialAndBelowLimit =
         coverage == LogMeasurement.Coverage.PARTIAL
-            && otherBytes + LogMeasurement.getWrittenBytes(log.segment) < log.limitBytes;
+            && log.countLimitedBytes(otherBytes) < log.limitBytes;
     log.belowLimitZoneCount =
         log.isRefused && isPartialAndBelowLimit ? log.belowLimitZoneCount + 1 : 0;
     if (isComplete || !log.isRefused || log.belowLimitZoneCount >= zoneCount) {
       log.otherBytes = otherBytes;
-      setRefused(log, log.estimateBytes() >= log.limitBytes);
+      setRefused(log, log.countLimitedBytes() >= log.limitBytes);
     }
     if (isComplete && !log.isRefused) {
       log.retryTicks = 0;

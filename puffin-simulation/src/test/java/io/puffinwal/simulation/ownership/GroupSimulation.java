@@ -20,11 +20,17 @@ import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.StoreSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -48,6 +54,11 @@ final class GroupSimulation {
   private int hostCount;
 
   GroupSimulation(long seed, int nodesPerZone, int partitionCount) {
+    this(seed, nodesPerZone, partitionCount, settings -> settings);
+  }
+
+  GroupSimulation(
+      long seed, int nodesPerZone, int partitionCount, UnaryOperator<ClusterSettings> configure) {
     scheduler = new Scheduler(seed, Boolean.getBoolean("trace") ? System.out::println : null);
     // The cluster's oracle knows only the records of its own workload.
     NodeOverrides overrides =
@@ -56,9 +67,10 @@ final class GroupSimulation {
     cluster =
         new SimulatedCluster(
             scheduler,
-            ClusterSettings.createDefault(nodesPerZone)
-                .withPartitionCount(partitionCount)
-                .withStore(StoreSettings.createDefault(256 << 20)),
+            configure.apply(
+                ClusterSettings.createDefault(nodesPerZone)
+                    .withPartitionCount(partitionCount)
+                    .withStore(StoreSettings.createDefault(256 << 20))),
             overrides);
     oracle = new GroupOracle(scheduler);
     workload = new GroupWorkload(this);
@@ -177,6 +189,35 @@ final class GroupSimulation {
     workload.stop();
     waitUntil(() -> workload.countPendingRequests() == 0);
     scheduler.pollUntilResolved(this::findLeak, Duration.ofSeconds(1), TIMEOUT);
+  }
+
+  /** Appends to each log, and repeats failed requests. Each must succeed within {@code timeout}. */
+  void appendToLogs(List<String> logNames, Duration timeout) {
+    Map<String, CompletableFuture<Long>> responseByName = new HashMap<>();
+    Map<String, SimulatedMember> memberByName = new HashMap<>();
+    Set<String> remainingNames = new TreeSet<>(logNames);
+    scheduler.pollUntilResolved(
+        () -> {
+          responseByName.forEach(
+              (name, response) -> {
+                if (response.state() == Future.State.SUCCESS) {
+                  remainingNames.remove(name);
+                }
+              });
+          responseByName.entrySet().removeIf(entry -> entry.getValue().isDone());
+          for (SimulatedMember member : listMembers()) {
+            for (String name : member.listServedLogs()) {
+              if (remainingNames.contains(name)
+                  && (memberByName.put(name, member) != member
+                      || !responseByName.containsKey(name))) {
+                responseByName.put(name, workload.sendRequest(member, name, true));
+              }
+            }
+          }
+          return remainingNames.isEmpty() ? null : "No append commits to " + remainingNames;
+        },
+        Duration.ofMillis(100),
+        timeout);
   }
 
   /** Takes the free space of {@code nodes} away, and keeps them full for {@code millis}. */

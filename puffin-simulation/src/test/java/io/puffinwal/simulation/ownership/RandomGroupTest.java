@@ -3,14 +3,19 @@ package io.puffinwal.simulation.ownership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.server.quota.Quota;
+import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.ownership.CheckedState.StateMethod;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.NetworkProfile;
 import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.SimulatedNetwork;
+import io.puffinwal.storage.StoreSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -25,6 +30,19 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomGroupTest {
   private static final int FAULT_COUNT = 12;
   private static final double MAX_FAULT_MILLIS = 15_000;
+
+  private static final int LIMIT_ROUND_COUNT = 16;
+
+  /** A member whose logs are idle frees their space only after ten minutes. */
+  private static final Duration LIMIT_TIMEOUT = Duration.ofMinutes(15);
+
+  private enum Limit {
+    REPLICAS,
+    QUOTA,
+    DISK,
+    LOG,
+    SNAPSHOT_LOG
+  }
 
   private enum Fault {
     JOIN,
@@ -60,6 +78,96 @@ class RandomGroupTest {
   @MethodSource("listSeeds")
   void groupAnswersCorrectlyAndRecovers(long seed) {
     runSeed(seed);
+  }
+
+  /** No limit is ever lifted, and each has room for the states but not for the records. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void everyRequestCompletesWhileLimitsStayInForce(long seed) {
+    random = new RandomSource(~seed);
+    Limit limit = Limit.values()[(int) (seed % Limit.values().length)];
+    startLimitedCluster(seed, limit);
+    List<String> logNames = GroupSimulation.createLogNames(0, logCount);
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      startMember();
+    }
+    for (int round = 0; round < LIMIT_ROUND_COUNT; round++) {
+      // The other logs are idle, and keep what earlier rounds have appended.
+      List<String> activeNames = logNames.subList(random.nextInt(1 + logCount / 2), logCount);
+      for (int count = limit == Limit.REPLICAS ? 1 : 3; count > 0; count--) {
+        simulation.appendToLogs(activeNames, LIMIT_TIMEOUT);
+      }
+      switch (random.nextInt(3)) {
+        case 0 -> simulation.listMembers().forEach(this::replaceMember);
+        case 1 -> killDuringSave(activeNames);
+        default -> replaceMember(random.pickElement(simulation.listMembers()));
+      }
+    }
+    simulation.appendToLogs(logNames, LIMIT_TIMEOUT);
+    simulation.checkQuiescence();
+  }
+
+  private void startLimitedCluster(long seed, Limit limit) {
+    logCount = limit == Limit.SNAPSHOT_LOG ? 2 : random.pickInt(12, 24);
+    int maxReplicaCount = 40 + logCount * random.nextInt(6, 9);
+    simulation =
+        new GroupSimulation(
+            seed,
+            1,
+            random.pickInt(1, 4),
+            settings ->
+                switch (limit) {
+                  case REPLICAS -> settings.withMaxReplicaCount(maxReplicaCount);
+                  case DISK -> settings.withStore(StoreSettings.createDefault(16 << 20));
+                  default -> settings;
+                });
+    long logLimitBytes = random.nextLong(50_000, 200_000);
+    simulation.cluster.setRetentionLimits(
+        switch (limit) {
+          case QUOTA -> new RetentionLimits(Map.of(), 0, List.of(new Quota("ledger/", 1, 0, 0)));
+          case LOG -> new RetentionLimits(Map.of("", logLimitBytes), 0);
+          case SNAPSHOT_LOG ->
+              new RetentionLimits(Map.of("", logLimitBytes, "_snapshots/", 1_300_000L), 0);
+          default -> RetentionLimits.NONE;
+        });
+    simulation.snapshotPaddingBytes = limit == Limit.SNAPSHOT_LOG ? 600_000 : 10;
+    simulation.workload.payloadBytes = limit == Limit.REPLICAS ? 100 : 30_000;
+    boolean hasStandbys = random.drawChance(0.5);
+    simulation.configuration =
+        builder -> builder.setStandbysEnabled(hasStandbys).setSnapshotIntervalBytes(64 << 20);
+  }
+
+  /** Every other replacement has a new name, and so needs a new heartbeat log. */
+  private void replaceMember(SimulatedMember member) {
+    member.kill();
+    if (random.drawChance(0.5)) {
+      simulation.restartMember(member);
+    } else {
+      startMember();
+    }
+  }
+
+  /** Appends until a member writes a snapshot, for at most 5 s, and then kills that member. */
+  private void killDuringSave(List<String> logNames) {
+    List<SimulatedMember> savingMembers = new ArrayList<>();
+    for (SimulatedMember member : simulation.listMembers()) {
+      member.isFailing =
+          (callback, _) -> {
+            if (callback == StateMethod.WRITE_SNAPSHOT) {
+              savingMembers.add(member);
+            }
+            return false;
+          };
+      for (String logName : member.listServedLogs()) {
+        for (int count = logNames.contains(logName) ? 3 : 0; count > 0; count--) {
+          var _ = simulation.workload.sendRequest(member, logName, true);
+        }
+      }
+    }
+    if (simulation.scheduler.runUntil(() -> !savingMembers.isEmpty(), Duration.ofSeconds(5))) {
+      simulation.scheduler.runFor(Duration.ofNanos(random.drawNanos(2, 40)));
+      replaceMember(savingMembers.getFirst());
+    }
   }
 
   @Test

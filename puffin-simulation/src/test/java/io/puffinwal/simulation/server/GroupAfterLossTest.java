@@ -5,12 +5,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.ownership.LogState;
 import io.puffinwal.ownership.OwnerGroup;
 import io.puffinwal.ownership.OwnerGroupBuilder;
 import io.puffinwal.ownership.Snapshot;
 import io.puffinwal.ownership.SnapshotStore;
+import io.puffinwal.ownership.internal.io.Chunk;
+import io.puffinwal.ownership.internal.io.Message;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.simulation.ownership.ProcessLoop;
@@ -21,11 +24,14 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner group must not serve a state that contains a record which its log has lost. */
@@ -52,13 +58,19 @@ class GroupAfterLossTest extends LossFixture {
   /** Stands for a store that the loss does not affect. */
   private static final class MemorySnapshotStore implements SnapshotStore {
     Optional<Snapshot> latest = Optional.empty();
+    boolean keepsPosition = true;
 
     @Override
     public CompletableFuture<Void> saveSnapshot(String logName, Snapshot snapshot) {
       latest =
           latest
               .filter(stored -> stored.endSequence() > snapshot.endSequence())
-              .or(() -> Optional.of(snapshot));
+              .or(
+                  () ->
+                      Optional.of(
+                          keepsPosition
+                              ? snapshot
+                              : new Snapshot(snapshot.endSequence(), snapshot.state())));
       return CompletableFuture.allOf();
     }
 
@@ -71,14 +83,24 @@ class GroupAfterLossTest extends LossFixture {
   private record Member(SimulatedProcess process, OwnerGroup<PayloadList> group) {}
 
   @Test
-  @ExpectedToFail(
-      value = "A snapshot has only an end sequence, which does not identify its history",
-      withExceptions = AssertionError.class)
   void ownerDoesNotServeASnapshotOfLostRecords() {
+    checkSnapshotOfLostRecords(new MemorySnapshotStore());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An end sequence does not identify the history of a snapshot",
+      withExceptions = AssertionError.class)
+  void ownerDoesNotServeASnapshotOfLostRecordsIfItsStoreDropsThePosition() {
+    var store = new MemorySnapshotStore();
+    store.keepsPosition = false;
+    checkSnapshotOfLostRecords(store);
+  }
+
+  private void checkSnapshotOfLostRecords(MemorySnapshotStore store) {
     startCluster(1, 1);
     String name = findLog(0);
     openConsumer(name).close();
-    var store = new MemorySnapshotStore();
     loseWrites(
         0,
         () -> {
@@ -101,9 +123,6 @@ class GroupAfterLossTest extends LossFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A takeover compares only the end of the standby's records with its log",
-      withExceptions = AssertionError.class)
   void standbyDoesNotServeLostRecordsIfItsOpenPrecedesTheQueryOfItsTail() {
     startCluster(1, 2);
     String name = findLog(0);
@@ -145,6 +164,64 @@ class GroupAfterLossTest extends LossFixture {
     isDropping.set(false);
 
     assertLostRecordIsNotServed(standby, name);
+  }
+
+  @Test
+  void ownerServesASnapshotFromBeforeARestore() {
+    startCluster(1, 1);
+    var store = new MemorySnapshotStore();
+    UnaryOperator<OwnerGroupBuilder<PayloadList>> configure =
+        builder -> builder.setSnapshotStore(store).setSnapshotIntervalBytes(1);
+    openAndAppend("restored", "first");
+    openAndAppend("restored", "second");
+    startMember(createClient(), "restored", configure);
+    cluster.waitUntil(() -> store.latest.isPresent(), TIMEOUT);
+
+    expectedRecords.clear();
+    startCluster(2, 1);
+    SimulatedProcess process = cluster.createProcess("restore");
+    PuffinClient restoringClient =
+        PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
+            .setFirstSequences(Map.of("restored", 1L))
+            .build(process, cluster.createNetwork(process));
+    LogWriter writer = waitForResult(restoringClient.openWriter("restored"));
+    waitForResult(writer.importRecord("second".getBytes(UTF_8), 1));
+    restoringClient.close();
+    Member owner = startMember(createClient(), "restored", configure);
+
+    cluster.waitUntil(() -> !owner.group().listServedLogs().isEmpty(), TIMEOUT);
+    String payloads = waitForResult(owner.group().readState("restored", state -> state.payloads));
+    assertThat(payloads).isEqualTo("first;second;");
+  }
+
+  /** Like a standby that has taken over, the owner has never loaded the stored snapshot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownerDoesNotTruncateWhileTheStoreKeepsAnotherSnapshot(boolean isDefaultStore) {
+    startCluster(1, 1);
+    String name = findLog(0);
+    var store = new MemorySnapshotStore();
+    store.keepsPosition = false;
+    Member owner =
+        startMember(
+            createClient(),
+            name,
+            builder ->
+                (isDefaultStore ? builder : builder.setSnapshotStore(store))
+                    .setSnapshotIntervalBytes(200));
+    cluster.waitUntil(() -> !owner.group().listServedLogs().isEmpty(), TIMEOUT);
+    store.latest = Optional.of(new Snapshot(3, new byte[0]));
+    LogWriter writer = waitForResult(createClient().openWriter("_snapshots/ledger/" + name));
+    waitForResult(writer.appendRecord(Chunk.encodeRecord(new Message(3, new byte[0]), 0)));
+
+    waitForResult(owner.group().submitRequest(name, (_, log) -> log.appendRecord(new byte[500])));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(getRange(name).startSequenceInclusive()).isZero();
+    assertThat(owner.group().getMetrics().snapshotFailureCount()).isPositive();
+
+    waitForResult(owner.group().submitRequest(name, (_, log) -> log.appendRecord(new byte[5000])));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(getRange(name).startSequenceInclusive()).isEqualTo(3);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.QueueFullException;
 import io.puffinwal.client.RecordIterator;
+import io.puffinwal.client.RecordPosition;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.cluster.AppendFuture;
@@ -152,6 +153,21 @@ final class QueuedWriter implements LogWriter {
   @Override
   public long getSettledEndSequence() {
     return writer.getSettledEndSequence();
+  }
+
+  @Override
+  public RecordPosition getPosition(long endSequence) {
+    return writer.getPosition(endSequence);
+  }
+
+  @Override
+  public boolean containsPosition(RecordPosition position) {
+    return writer.containsPosition(position);
+  }
+
+  @Override
+  public int countClosedSegments(long startSequenceInclusive) {
+    return writer.countClosedSegments(startSequenceInclusive);
   }
 
   @Override

@@ -383,6 +383,8 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     reportAssembly();
     if (page.isEmpty()) {
       charge.release();
+    } else if (follower != null && retainedSubscriber == null && view != null) {
+      readyPages.add(new ReadyPage(new TailPage(page, view.entry()), charge));
     } else {
       readyPages.add(new ReadyPage(page, charge));
     }

@@ -37,7 +37,7 @@ final class MetadataLogWriter {
   private final Scope scope;
   private final QuorumLogId metadataLogId;
   private final SegmentCleaner cleaner;
-  private MetadataEntry committedEntry;
+  private volatile MetadataEntry committedEntry;
   private Position commit;
 
   /** The committed entry with all changes so far. */

@@ -25,6 +25,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
@@ -164,6 +165,11 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
   /** Thread-safe. */
   boolean hasPendingTruncation() {
     return truncations.hasPendingTruncation();
+  }
+
+  /** Thread-safe. */
+  MetadataEntry getCommittedEntry() {
+    return metadataLog.getCommittedEntry();
   }
 
   /** Returns the committed truncation point. Thread-safe. */

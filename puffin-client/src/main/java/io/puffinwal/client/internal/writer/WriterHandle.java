@@ -10,6 +10,7 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.RecordIterator;
+import io.puffinwal.client.RecordPosition;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
@@ -20,11 +21,14 @@ import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.OutcomeBacklog;
 import io.puffinwal.client.internal.reader.LogView;
+import io.puffinwal.client.internal.reader.RecordPositions;
 import io.puffinwal.client.internal.reader.ReplayIterator;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.cluster.Release;
+import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.Segment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -111,6 +115,36 @@ public final class WriterHandle implements LogWriter {
             settledEndSequence,
             false,
             0);
+  }
+
+  @Override
+  public RecordPosition getPosition(long endSequence) {
+    long committedEnd = queue.getCommittedEnd();
+    if (endSequence < 0 || endSequence > committedEnd) {
+      throw new IllegalArgumentException(
+          "endSequence must be from 0 to the committed end: log=%s endSequence=%d committedEndSequence=%d"
+              .formatted(name, endSequence, committedEnd));
+    }
+    return RecordPositions.findPosition(openedEntry, endSequence);
+  }
+
+  @Override
+  public boolean containsPosition(RecordPosition position) {
+    return position.endSequence() <= queue.getCommittedEnd()
+        && RecordPositions.matchesEntry(position, openedEntry);
+  }
+
+  @Override
+  public int countClosedSegments(long startSequenceInclusive) {
+    MetadataEntry entry = log.getCommittedEntry();
+    int count = 0;
+    for (Segment segment : entry.segments()) {
+      count += segment.isClosed() && !segment.isObsolete(startSequenceInclusive) ? 1 : 0;
+    }
+    for (Archive archive : entry.history().archives()) {
+      count += archive.hasSegmentsFrom(startSequenceInclusive) ? archive.segmentCount() : 0;
+    }
+    return count;
   }
 
   @Override

@@ -12,16 +12,16 @@ import java.util.Arrays;
  * @param bodyOffset the length of the header
  */
 public record Chunk(long tag, int messageBytes, int index, int bodyOffset) {
-  static final int BODY_BYTES = 256 << 10;
+  public static final int BODY_BYTES = 256 << 10;
 
   /** No text starts with this varint, so a line that was appended by mistake is not a chunk. */
   private static final long FORMAT = 0x3F81;
 
-  static int countChunks(int messageBytes) {
+  public static int countChunks(int messageBytes) {
     return Math.max(0, messageBytes - 1) / BODY_BYTES + 1;
   }
 
-  static byte[] encodeRecord(Message message, int index) {
+  public static byte[] encodeRecord(Message message, int index) {
     Encoder encoder = new Encoder();
     encoder.writeLong(FORMAT);
     encoder.writeLong(message.tag());

@@ -4,6 +4,7 @@ import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.LogWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 
 /**
  * Appends messages in order, and waits out backpressure. The caller limits the number of messages
@@ -25,28 +26,38 @@ public final class MessageWriter {
 
   /** Returns a future with the sequence of the first record, completed when all are committed. */
   public CompletableFuture<Long> appendMessage(Message message) {
-    CompletableFuture<AcceptedAppend> acceptance =
-        lastAcceptance.thenCompose(previous -> appendChunks(message, 0));
-    lastAcceptance = acceptance;
     int chunkCount = Chunk.countChunks(message.body().length);
-    return acceptance
-        .thenCompose(AcceptedAppend::commit)
+    return appendRecords(0, chunkCount, index -> Chunk.encodeRecord(message, index))
         .thenApply(lastSequence -> lastSequence + 1 - chunkCount);
   }
 
-  private CompletableFuture<AcceptedAppend> appendChunks(Message message, int startIndex) {
+  /**
+   * Appends the records from {@code startIndex} to {@code endIndex}, which must be greater. Returns
+   * a future with the sequence of the last, completed when all are committed.
+   */
+  public CompletableFuture<Long> appendRecords(
+      int startIndex, int endIndex, IntFunction<byte[]> encodeRecord) {
+    CompletableFuture<AcceptedAppend> acceptance =
+        lastAcceptance.thenCompose(previous -> appendChunks(startIndex, endIndex, encodeRecord));
+    lastAcceptance = acceptance;
+    return acceptance.thenCompose(AcceptedAppend::commit);
+  }
+
+  private CompletableFuture<AcceptedAppend> appendChunks(
+      int startIndex, int endIndex, IntFunction<byte[]> encodeRecord) {
     for (int index = startIndex; ; index++) {
-      byte[] record = Chunk.encodeRecord(message, index);
+      byte[] record = encodeRecord.apply(index);
       try {
         CompletableFuture<Long> commit = writer.appendRecord(record);
-        if (index == Chunk.countChunks(message.body().length) - 1) {
+        if (index == endIndex - 1) {
           return CompletableFuture.completedFuture(new AcceptedAppend(commit));
         }
       } catch (BackpressureException e) {
         int retryIndex = index;
         return writer
             .waitForCapacity(record.length)
-            .thenComposeAsync(available -> appendChunks(message, retryIndex), executor);
+            .thenComposeAsync(
+                available -> appendChunks(retryIndex, endIndex, encodeRecord), executor);
       }
     }
   }

@@ -1,0 +1,33 @@
+package io.puffinwal.client;
+
+import io.puffinwal.client.internal.reader.TailPage;
+import java.util.List;
+
+/**
+ * Identifies the records of a log below {@code endSequence} by the open that wrote the last of
+ * them. Store it with a state that was built from them, and pass it to {@link
+ * LogWriter#containsPosition} before that state is used again. A sequence is not enough, because a
+ * false statement to {@code trust-disks} can lose records, whose sequences and epochs are then
+ * assigned again.
+ *
+ * @param epoch the epoch of the last record, or 0 if it is unknown
+ * @param openTimeMillis the Unix time of that epoch's open, or 0 if it is unknown
+ */
+public record RecordPosition(long endSequence, long epoch, long openTimeMillis) {
+  /** Returns a position of which only the sequence can be verified. */
+  public static RecordPosition ofSequence(long endSequence) {
+    return new RecordPosition(endSequence, 0, 0);
+  }
+
+  /**
+   * Returns the position after {@code page}, which must not be empty. Only the unchanged list that
+   * {@link LogReader#tailRecords} has delivered knows the time of the open.
+   */
+  public static RecordPosition ofPage(List<LogRecord> page) {
+    LogRecord last = page.get(page.size() - 1);
+    return new RecordPosition(
+        last.sequence() + 1,
+        last.epoch(),
+        page instanceof TailPage tailPage ? tailPage.getOpenTimeMillis() : 0);
+  }
+}
