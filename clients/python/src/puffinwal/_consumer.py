@@ -1,17 +1,35 @@
 """Consumers and consumer groups."""
 
+import threading
 from collections.abc import Iterable
-from concurrent.futures import Future
-from typing import Self, cast
+from concurrent.futures import Future, InvalidStateError
+from contextlib import suppress
+from typing import Any, Self, cast
 
 from puffinwal import gateway_pb2 as pb
-from puffinwal._futures import join_futures, transform_future
-from puffinwal._records import ConsumerEvent, LogPage, SlotAssigned, decode_event
+from puffinwal._futures import ClientFuture, join_futures, transform_future
+from puffinwal._records import ConsumerEvent, LogPage, SlotAssigned, SlotRevoked, decode_event
 from puffinwal._rpc import Connection
 from puffinwal._stream import Stream
 
 # With names of 255 bytes, a request with this many cursors is within the gateway's limit.
 _MAX_CURSOR_COUNT = 10_000
+
+
+def _limit_wait(source: Future[Any], max_wait: float) -> Future[None]:
+    """Returns a future that completes when `source` is done, or after `max_wait` seconds."""
+    wait: Future[None] = ClientFuture()
+
+    def end_wait(_: object = None) -> None:
+        timer.cancel()
+        with suppress(InvalidStateError):
+            wait.set_result(None)
+
+    timer = threading.Timer(max_wait, end_wait)
+    timer.daemon = True
+    source.add_done_callback(end_wait)
+    timer.start()
+    return wait
 
 
 class ConsumeStream(Stream):
@@ -20,7 +38,10 @@ class ConsumeStream(Stream):
     def __init__(self, connection: Connection) -> None:
         # A poll stays here until its result is returned. Otherwise an interrupted or cancelled wait would lose
         # its records, and a later commit would skip them.
-        self._poll: Future[list[ConsumerEvent]] | None = None
+        self._poll: Future[list[tuple[int | None, ConsumerEvent]]] | None = None
+        self._assignments: dict[int, SlotAssigned] = {}
+        # Until its revocation, a restarted slot's pages follow records that the application has lost.
+        self._restarted_slots: set[int] = set()
         super().__init__(connection, "Consume")
 
     def start_open(self, request: pb.OpenConsumer) -> Future["ConsumeStream"]:
@@ -32,20 +53,37 @@ class ConsumeStream(Stream):
 
         return transform_future(self.start_request(pb.ConsumeRequest(open=request)), get_stream)
 
-    def start_poll(self, max_wait: float) -> Future[list[ConsumerEvent]]:
-        """Returns the current poll. Call `take_events` once it is done."""
-        if self._poll is None:
-            self._poll = self.start_request(
-                pb.ConsumeRequest(poll=pb.PollEvents(max_wait_millis=round(max_wait * 1000))),
-                lambda response: [decode_event(event) for event in response.events],
-            )
+    def start_poll(self, max_wait: float) -> Future[Any]:
+        """Starts a poll, or continues one whose wait was interrupted. Call `take_events` once the result is done."""
+        if self._poll is not None:
+            return _limit_wait(self._poll, max_wait)
+        self._poll = self.start_request(
+            pb.ConsumeRequest(poll=pb.PollEvents(max_wait_millis=round(max_wait * 1000))),
+            lambda response: [
+                (event.slot if event.HasField("slot") else None, decode_event(event)) for event in response.events
+            ],
+        )
         return self._poll
 
     def take_events(self) -> list[ConsumerEvent]:
-        poll, self._poll = self._poll, None
+        """Returns no events if the poll is still pending."""
+        poll = self._poll
         if poll is None:
             raise RuntimeError("Another poll of this consumer was pending")
-        return poll.result()
+        if not poll.done():
+            return []
+        self._poll = None
+        events: list[ConsumerEvent] = []
+        for slot, event in poll.result():
+            if isinstance(event, SlotAssigned):
+                self._assignments[event.slot] = event
+                self._restarted_slots.discard(event.slot)
+            elif isinstance(event, SlotRevoked):
+                self._assignments.pop(event.slot, None)
+            elif slot in self._restarted_slots:
+                continue
+            events.append(event)
+        return events
 
     def poll_events(self, max_wait: float) -> list[ConsumerEvent]:
         self.start_poll(max_wait).exception()
@@ -74,9 +112,10 @@ class ConsumeStream(Stream):
 
     def start_restart(self, assignment: SlotAssigned, used_epoch: int) -> Future[None]:
         message = pb.SlotAssignment(slot=assignment.slot, token=assignment.token)
-        return self.start_request(
-            pb.ConsumeRequest(restart_slot=pb.RestartSlot(assignment=message, used_epoch=used_epoch))
-        )
+        request = pb.ConsumeRequest(restart_slot=pb.RestartSlot(assignment=message, used_epoch=used_epoch))
+        if self._assignments.get(assignment.slot) == assignment:
+            self._restarted_slots.add(assignment.slot)
+        return self.start_request(request)
 
     def start_close(self) -> Future[None]:
         self.send_command(None)
@@ -125,5 +164,9 @@ class ConsumerGroup(_ConsumerInstance):
         return self._stream.start_commit(events)
 
     def restart_slot(self, assignment: SlotAssigned, used_epoch: int = 0) -> None:
-        """Makes the group assign the slot again, from its cursors, with a greater token that exceeds `used_epoch`."""
+        """Makes the group assign the slot again, from its cursors, with a greater token that exceeds `used_epoch`.
+
+        No later poll returns a page of `assignment`. Commits of the slot are ignored until the poll after its
+        revocation.
+        """
         self._stream.start_restart(assignment, used_epoch).result()

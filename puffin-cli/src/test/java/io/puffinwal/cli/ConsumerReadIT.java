@@ -7,11 +7,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -81,6 +83,34 @@ class ConsumerReadIT extends CommandClusterFixture {
                 .assertExitCode(2)
                 .stderr())
         .contains("no '/'");
+  }
+
+  /** The downstream program would need a minute for the backlog, and never stops reading. */
+  @Test
+  void signalEndsASlowOutputAtTheCommittedRecord() throws Exception {
+    runner.startCluster("");
+    try (PuffinClient client =
+        openCluster().createClientBuilder().setOperationTimeout(TIMEOUT).build()) {
+      client.openConsumer("feed", "shop/").join().close();
+      LogWriter writer = client.openWriter("shop/0").join();
+      for (int count = 0; count < 30; count++) {
+        writer.appendBatch(Collections.nCopies(10, new byte[10_000])).join();
+      }
+      Process process = runner.startCommand("consumer read feed --prefix shop/");
+      Instance instance = new Instance(process, directory);
+      instances.add(instance);
+      BufferedReader output = process.inputReader(UTF_8);
+      String lastLine = output.readLine();
+
+      instance.sendSignal("TERM");
+      for (String line = output.readLine(); line != null; line = output.readLine()) {
+        lastLine = line;
+        Thread.sleep(200);
+      }
+
+      assertThat(client.listConsumerCursors("feed").join().getFirst().sequence())
+          .isEqualTo(new ObjectMapper().readTree(lastLine).get("sequence").asLong() + 1);
+    }
   }
 
   private void checkRunsWithoutGroup(List<LogWriter> writers) throws Exception {

@@ -48,8 +48,20 @@ public interface EventConsumer extends AutoCloseable {
    */
   void revokeSlot(int slot);
 
-  /** Like {@link LogConsumer#pollPages}, for all events in their order. */
-  CompletableFuture<List<ConsumerEvent>> pollEvents(Duration maxWait);
+  /**
+   * Like {@link LogConsumer#pollPages(Duration)}, for all events. Those of one slot are in order.
+   * Assignments and revocations precede the other buffered events, and a poll that revokes a slot
+   * has no later event of that slot.
+   */
+  default CompletableFuture<List<ConsumerEvent>> pollEvents(Duration maxWait) {
+    return pollEvents(maxWait, Long.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #pollEvents(Duration)}, with the limit of {@link LogConsumer#pollPages(Duration,
+   * long)}. Assignments and revocations do not count toward it.
+   */
+  CompletableFuture<List<ConsumerEvent>> pollEvents(Duration maxWait, long maxBytes);
 
   /** Like {@link LogConsumer#commitPages}, for the pages among {@code events}. */
   CompletableFuture<Void> commitEvents(List<? extends ConsumerEvent> events);

@@ -40,7 +40,17 @@ public interface LogConsumer extends AutoCloseable {
    *     ClosedException}, the consumer has stopped
    * @throws IllegalArgumentException if {@code maxWait} is negative or exceeds one day
    */
-  CompletableFuture<List<LogPage>> pollPages(Duration maxWait);
+  default CompletableFuture<List<LogPage>> pollPages(Duration maxWait) {
+    return pollPages(maxWait, Long.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #pollPages(Duration)}, and leaves what exceeds {@code maxBytes} in the buffer. Each
+   * page and each record counts 64 bytes besides the payloads. A larger batch is returned alone.
+   *
+   * @throws IllegalArgumentException also if {@code maxBytes} is not positive
+   */
+  CompletableFuture<List<LogPage>> pollPages(Duration maxWait, long maxBytes);
 
   /**
    * Moves the cursor of each page's log past the page's last record, and so past all earlier

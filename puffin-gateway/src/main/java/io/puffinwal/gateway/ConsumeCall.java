@@ -9,22 +9,19 @@ import io.puffinwal.client.SlotAssigned;
 import io.puffinwal.gateway.v1.CommitRecords;
 import io.puffinwal.gateway.v1.ConsumeRequest;
 import io.puffinwal.gateway.v1.ConsumeResponse;
-import io.puffinwal.gateway.v1.ConsumerEvent;
 import io.puffinwal.gateway.v1.OpenConsumer;
 import io.puffinwal.gateway.v1.ProcessedRecord;
 import io.puffinwal.gateway.v1.RestartSlot;
 import io.puffinwal.gateway.v1.SlotAssignment;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One {@code Consume} call. It polls the consumer only when its caller polls and has received all
- * earlier events, so a group sees the caller's own progress.
+ * One {@code Consume} call. Each poll of its caller is one poll of the consumer, and it queues no
+ * events, so a group sees the caller's own progress.
  */
 final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeResponse> {
   /** No request is read while the pending commits have this many cursors. */
@@ -33,13 +30,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
   /** An estimate of the client's memory for one such cursor. */
   private static final long CURSOR_BYTES = 512;
 
-  private static final long MAX_TOKEN = 1L << 62;
-
   private final PuffinClient client;
-
-  /** The part of the consumer's last poll that did not fit in a response. */
-  private final Queue<ConsumerEvent> events = new ArrayDeque<>();
-
   private @Nullable ConsumerInstance instance;
   private boolean hasRequestedOpen;
   private boolean isPollPending;
@@ -90,7 +81,6 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
 
   @Override
   void releaseResources() {
-    events.clear();
     closeConsumer();
   }
 
@@ -117,21 +107,16 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
     if (isPollPending) {
       throw new IllegalArgumentException("An earlier poll is pending: requestId=" + requestId);
     }
-    if (!events.isEmpty()) {
-      sendEvents(requestId);
-      return;
-    }
     isPollPending = true;
     tracker.runOperation(
-        () -> consumer.poller().apply(maxWait),
-        (polledEvents, failure) -> {
+        () -> consumer.poller().apply(maxWait, (long) TARGET_RESPONSE_BYTES),
+        (events, failure) -> {
           isPollPending = false;
+          ConsumeResponse.Builder response = createResponse(requestId, failure);
           if (failure == null) {
-            polledEvents.forEach(event -> events.addAll(Events.encodeEvent(event)));
-            sendEvents(requestId);
-          } else {
-            sendResponse(createResponse(requestId, failure));
+            events.forEach(event -> response.addAllEvents(Events.encodeEvent(event)));
           }
+          sendResponse(response);
         });
   }
 
@@ -154,9 +139,9 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
     SlotAssignment assignment = restart.getAssignment();
     int slot = assignment.getSlot();
     long usedEpoch = restart.getUsedEpoch();
-    if (slot < 0 || slot >= EventConsumer.SLOT_COUNT || usedEpoch < 0 || usedEpoch >= MAX_TOKEN) {
+    if (slot < 0 || slot >= EventConsumer.SLOT_COUNT || usedEpoch < 0) {
       throw new IllegalArgumentException(
-          "A slot is from 0 to 63, and an epoch below 2^62: slot=%d usedEpoch=%d"
+          "A slot is from 0 to 63, and an epoch at least 0: slot=%d usedEpoch=%d"
               .formatted(slot, usedEpoch));
     }
     consumer.slotRestarter().accept(new SlotAssigned(slot, assignment.getToken()), usedEpoch);
@@ -183,17 +168,6 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
       throw new IllegalArgumentException("No open has succeeded yet: requestId=" + requestId);
     }
     return instance;
-  }
-
-  private void sendEvents(long requestId) {
-    ConsumeResponse.Builder response = createResponse(requestId, null);
-    int responseBytes = 0;
-    while (responseBytes < TARGET_RESPONSE_BYTES && !events.isEmpty()) {
-      ConsumerEvent event = events.remove();
-      response.addEvents(event);
-      responseBytes += event.getSerializedSize();
-    }
-    sendResponse(response);
   }
 
   private void sendResponse(ConsumeResponse.Builder response) {

@@ -12,6 +12,7 @@ import io.puffinwal.ownership.ConsumerGroupBuilder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 
@@ -21,7 +22,7 @@ import java.util.function.ObjLongConsumer;
  * @param closer blocks until the pending commits have ended
  */
 record ConsumerInstance(
-    Function<Duration, CompletableFuture<? extends List<? extends ConsumerEvent>>> poller,
+    BiFunction<Duration, Long, CompletableFuture<? extends List<? extends ConsumerEvent>>> poller,
     Function<List<LogPage>, CompletableFuture<Void>> committer,
     ObjLongConsumer<SlotAssigned> slotRestarter,
     Runnable closer) {

@@ -21,7 +21,7 @@ final class Events {
 
   /** Returns one message, or several for a large page. */
   static List<ConsumerEvent> encodeEvent(io.puffinwal.client.ConsumerEvent event) {
-    ConsumerEvent.Builder message = ConsumerEvent.newBuilder();
+    ConsumerEvent.Builder message = ConsumerEvent.newBuilder().setSlot(event.getSlot());
     switch (event) {
       case io.puffinwal.client.LogPage page -> {
         return encodePages(page.logName(), page.records()).stream()

@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.grpc.Status;
+import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.gateway.v1.CommitRecords;
 import io.puffinwal.gateway.v1.ConsumeRequest;
 import io.puffinwal.gateway.v1.ConsumeResponse;
+import io.puffinwal.gateway.v1.ConsumerEvent;
 import io.puffinwal.gateway.v1.Failure;
 import io.puffinwal.gateway.v1.GatewayGrpc;
 import io.puffinwal.gateway.v1.GetRangeRequest;
+import io.puffinwal.gateway.v1.GroupOptions;
 import io.puffinwal.gateway.v1.LogPage;
 import io.puffinwal.gateway.v1.LogRecord;
 import io.puffinwal.gateway.v1.OpenConsumer;
 import io.puffinwal.gateway.v1.PollEvents;
 import io.puffinwal.gateway.v1.ProcessedRecord;
 import io.puffinwal.gateway.v1.ReadRecordsRequest;
+import io.puffinwal.gateway.v1.RestartSlot;
+import io.puffinwal.gateway.v1.SlotAssignment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -101,6 +106,35 @@ class ReadAndConsumeTest extends GatewayFixture {
     assertThat(listSequences(pollPages(openConsumer()))).containsExactly(3L, 4L, 5L);
   }
 
+  /** The first poll with a page leaves several responses in the consumer's buffer. */
+  @Test
+  void revocationDoesNotWaitBehindABacklog() throws Exception {
+    appendBatches(40, 10, 20_000);
+    var consumer =
+        openConsumer(OpenConsumer.newBuilder().setGroup(GroupOptions.getDefaultInstance()));
+    List<ConsumerEvent> events = new ArrayList<>();
+    while (events.stream().filter(ConsumerEvent::hasPage).count() < 8) {
+      events.addAll(pollEvents(consumer));
+    }
+    int slot = EventConsumer.computeSlot("log");
+    SlotAssignment assignment =
+        events.stream()
+            .filter(event -> event.hasSlotAssigned() && event.getSlot() == slot)
+            .toList()
+            .getLast()
+            .getSlotAssigned();
+
+    consumer.call.sendMessage(
+        ConsumeRequest.newBuilder()
+            .setRestartSlot(RestartSlot.newBuilder().setAssignment(assignment))
+            .build());
+    assertThat(consumer.takeResponse().hasFailure()).isFalse();
+
+    assertThat(pollEvents(consumer))
+        .noneMatch(ConsumerEvent::hasPage)
+        .anyMatch(event -> event.getSlotRevoked().equals(assignment));
+  }
+
   private LogWriter appendBatches(int batchCount, int batchSize, int payloadBytes) {
     LogWriter writer = client.openWriter("log").join();
     for (int index = 0; index < batchCount; index++) {
@@ -117,10 +151,15 @@ class ReadAndConsumeTest extends GatewayFixture {
   }
 
   private TestStream<ConsumeRequest, ConsumeResponse> openConsumer() throws InterruptedException {
+    return openConsumer(OpenConsumer.newBuilder());
+  }
+
+  private TestStream<ConsumeRequest, ConsumeResponse> openConsumer(OpenConsumer.Builder open)
+      throws InterruptedException {
     var consumer = new TestStream<>(channel, GatewayGrpc.getConsumeMethod());
     consumer.call.sendMessage(
         ConsumeRequest.newBuilder()
-            .setOpen(OpenConsumer.newBuilder().setConsumerName("warehouse").setLogPrefix("log"))
+            .setOpen(open.setConsumerName("warehouse").setLogPrefix("log"))
             .build());
     assertThat(consumer.takeResponse().hasFailure()).isFalse();
     return consumer;
@@ -128,11 +167,16 @@ class ReadAndConsumeTest extends GatewayFixture {
 
   private static List<LogPage> pollPages(TestStream<ConsumeRequest, ConsumeResponse> consumer)
       throws InterruptedException {
+    return pollEvents(consumer).stream().map(ConsumerEvent::getPage).toList();
+  }
+
+  private static List<ConsumerEvent> pollEvents(
+      TestStream<ConsumeRequest, ConsumeResponse> consumer) throws InterruptedException {
     consumer.call.sendMessage(
         ConsumeRequest.newBuilder()
             .setPoll(PollEvents.newBuilder().setMaxWaitMillis(TIMEOUT.toMillis()))
             .build());
-    return consumer.takeResponse().getEventsList().stream().map(event -> event.getPage()).toList();
+    return consumer.takeResponse().getEventsList();
   }
 
   private static ConsumeRequest createCommit(long sequence, int batchIndex) {

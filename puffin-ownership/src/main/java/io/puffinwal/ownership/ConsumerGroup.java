@@ -10,6 +10,7 @@ import io.puffinwal.client.SlotAssigned;
 import io.puffinwal.client.SlotRevoked;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.ownership.internal.group.Membership;
+import io.puffinwal.ownership.internal.group.Worker;
 import io.puffinwal.ownership.internal.io.GroupLoop;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.time.Duration;
@@ -64,6 +65,7 @@ public final class ConsumerGroup implements AutoCloseable {
   private boolean isLeaving;
 
   // Guarded by this.
+  private final PolledAssignments assignments = new PolledAssignments();
   private CompletableFuture<List<ConsumerEvent>> lastPoll =
       CompletableFuture.completedFuture(List.of());
   private CompletableFuture<?> pendingCommits = lastPoll;
@@ -103,13 +105,22 @@ public final class ConsumerGroup implements AutoCloseable {
   }
 
   /**
-   * Like {@link EventConsumer#pollEvents}. The call also states that the application has finished
-   * with each slot that the previous poll has revoked. In a planned move, the successor waits up to
-   * 2 s for that and for the commits before it.
+   * Like {@link EventConsumer#pollEvents(Duration)}. The call also states that the application has
+   * finished with each slot that the previous poll has revoked. In a planned move, the successor
+   * waits up to 2 s for that and for the commits before it.
    *
    * @return the events. After a {@link PuffinException}, this instance has stopped
    */
-  public synchronized CompletableFuture<List<ConsumerEvent>> pollEvents(Duration maxWait) {
+  public CompletableFuture<List<ConsumerEvent>> pollEvents(Duration maxWait) {
+    return pollEvents(maxWait, Long.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #pollEvents(Duration)}, with the limit of {@link EventConsumer#pollEvents(Duration,
+   * long)}. Choose what the application processes well within the 2 s of a planned move.
+   */
+  public synchronized CompletableFuture<List<ConsumerEvent>> pollEvents(
+      Duration maxWait, long maxBytes) {
     if (stopCause.isDone()) {
       return CompletableFuture.failedFuture(stopCause.join());
     }
@@ -117,10 +128,9 @@ public final class ConsumerGroup implements AutoCloseable {
       return CompletableFuture.failedFuture(
           new IllegalStateException("An earlier poll is pending: consumer=" + getInfo().name()));
     }
-    CompletableFuture<List<ConsumerEvent>> poll = consumer.pollEvents(maxWait);
-    if (!lastPoll.isCompletedExceptionally()) {
-      confirmRevocations(lastPoll.join());
-    }
+    CompletableFuture<List<ConsumerEvent>> poll = consumer.pollEvents(maxWait, maxBytes);
+    assignments.applyEvents(listLastEvents());
+    confirmRevocations(listLastEvents());
     lastPoll = poll;
     boolean wasIdle = idleCheckCount > CHECKS_PER_POLL_TIMEOUT;
     idleCheckCount = 0;
@@ -131,9 +141,12 @@ public final class ConsumerGroup implements AutoCloseable {
     return poll;
   }
 
-  /** Like {@link EventConsumer#commitEvents}. It also accepts the pages of revoked slots. */
+  /**
+   * Like {@link EventConsumer#commitEvents}. It also accepts the pages of revoked slots, and
+   * ignores those that {@link #restartSlot} delivers again.
+   */
   public synchronized CompletableFuture<Void> commitEvents(List<? extends ConsumerEvent> events) {
-    CompletableFuture<Void> commit = consumer.commitEvents(events);
+    CompletableFuture<Void> commit = consumer.commitEvents(assignments.selectCommittable(events));
     pendingCommits = CompletableFuture.allOf(pendingCommits, commit).exceptionally(failure -> null);
     return commit;
   }
@@ -142,10 +155,21 @@ public final class ConsumerGroup implements AutoCloseable {
    * Ends {@code assignment} unless it has ended, because the application has lost its uncommitted
    * records or cannot use its token. The group then assigns the slot again.
    *
-   * @param usedEpoch the next token exceeds this value, and the token of {@code assignment}
+   * <p>No poll that starts after this call returns a page of {@code assignment}. Commits of the
+   * slot are ignored until the poll after its {@link SlotRevoked}, so none passes a lost record.
+   *
+   * @param usedEpoch the next token exceeds the token of {@code assignment}, and also this value
+   *     unless the slot has already moved
+   * @throws IllegalArgumentException if {@code usedEpoch} is above the assignment's token and at
+   *     least 2^62 - 2^32
    */
-  public void restartSlot(SlotAssigned assignment, long usedEpoch) {
-    scope.execute(() -> slots.restartSlot(assignment, usedEpoch));
+  public synchronized void restartSlot(SlotAssigned assignment, long usedEpoch) {
+    if (!Worker.canExceedEpoch(usedEpoch, assignment.token())) {
+      throw new IllegalArgumentException(
+          "usedEpoch must be below %d: value=%d".formatted(Worker.MAX_FENCING_EPOCH, usedEpoch));
+    }
+    assignments.markRestarted(assignment, listLastEvents());
+    slots.restartSlot(assignment, usedEpoch);
   }
 
   /** Returns the sorted slots that this instance reads. Their events may not be polled yet. */
@@ -191,6 +215,10 @@ public final class ConsumerGroup implements AutoCloseable {
     stopCause.complete(cause);
   }
 
+  private List<ConsumerEvent> listLastEvents() {
+    return lastPoll.isDone() && !lastPoll.isCompletedExceptionally() ? lastPoll.join() : List.of();
+  }
+
   private void confirmRevocations(List<ConsumerEvent> events) {
     CompletableFuture<?> commits = pendingCommits;
     for (ConsumerEvent event : events) {
@@ -213,6 +241,7 @@ public final class ConsumerGroup implements AutoCloseable {
     Membership joining = membershipFactory.apply(slots);
     membership = joining;
     var unused = joining.getAdmission().thenAccept(admission::complete);
+    scope.handleResult(joining.getReplacement(), this::stop, this::stop);
     scope.handleResult(
         joining.getTermination(), cause -> handleMembershipEnd(joining, cause), this::stop);
   }

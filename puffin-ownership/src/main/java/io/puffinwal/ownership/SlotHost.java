@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a group's assignments to a consumer, whose slots are the group's items. Only {@link
- * #listSlots} may be called outside the group's loop.
+ * #listSlots} and {@link #restartSlot} may be called outside the group's loop.
  */
 final class SlotHost implements Worker.Factory {
   private static final String ITEM_PREFIX = "slot-";
@@ -49,9 +49,11 @@ final class SlotHost implements Worker.Factory {
         .toList();
   }
 
-  void restartSlot(SlotAssigned assignment, long usedEpoch) {
+  /** The revocation precedes the caller's next poll. The lock keeps it from a later assignment. */
+  synchronized void restartSlot(SlotAssigned assignment, long usedEpoch) {
     SlotWorker worker = workerBySlot.get(assignment.slot());
     if (worker != null && worker.token == assignment.token()) {
+      consumer.revokeSlot(worker.slot);
       worker.listener.handleFenced(usedEpoch);
     }
   }
@@ -92,9 +94,11 @@ final class SlotHost implements Worker.Factory {
 
     @Override
     public void acquire(long newToken) {
-      token = newToken;
-      workerBySlot.put(slot, this);
-      consumer.assignSlot(slot, token);
+      synchronized (SlotHost.this) {
+        token = newToken;
+        workerBySlot.put(slot, this);
+        consumer.assignSlot(slot, token);
+      }
       listener.handleServing();
     }
 

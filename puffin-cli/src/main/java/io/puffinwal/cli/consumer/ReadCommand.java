@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,6 +40,9 @@ import picocli.CommandLine.Parameters;
 final class ReadCommand implements Callable<Integer>, ReadOnlyCommand {
   private static final Duration POLL_WAIT = Duration.ofMillis(100);
 
+  /** The size of a pipe's buffer. A signal or a revocation waits until one poll is printed. */
+  private static final long MAX_POLL_BYTES = 64 << 10;
+
   @Parameters(paramLabel = "NAME", description = "The consumer's name.")
   private String name;
 
@@ -56,6 +61,7 @@ final class ReadCommand implements Callable<Integer>, ReadOnlyCommand {
   @Mixin private ClientOptions clientOptions;
 
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+  private final AtomicLong printedRecordCount = new AtomicLong();
   private volatile boolean isStopping;
 
   @Override
@@ -81,14 +87,20 @@ final class ReadCommand implements Callable<Integer>, ReadOnlyCommand {
   /** After a signal, finishes the commits and hands the slots over, unless stdout is blocked. */
   private void stopReading() {
     isStopping = true;
-    termination
-        .completeOnTimeout(false, clientOptions.getTimeout().toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+    long timeoutMillis = clientOptions.getTimeout().toMillis();
+    long previousCount;
+    do {
+      previousCount = printedRecordCount.get();
+    } while (!termination
+            .copy()
+            .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
+            .join()
+        && printedRecordCount.get() > previousCount);
   }
 
   /** The consumer repeats a commit that times out, and any other failure also fails its polls. */
   private <E extends ConsumerEvent> void printRecords(
-      Function<Duration, CompletableFuture<List<E>>> poll,
+      BiFunction<Duration, Long, CompletableFuture<List<E>>> poll,
       Function<List<E>, CompletableFuture<Void>> commit)
       throws IOException {
     JsonGenerator output =
@@ -97,7 +109,7 @@ final class ReadCommand implements Callable<Integer>, ReadOnlyCommand {
             .build()
             .createGenerator(StandardOutput.openStream());
     while (!isStopping) {
-      List<E> events = poll.apply(POLL_WAIT).join();
+      List<E> events = poll.apply(POLL_WAIT, MAX_POLL_BYTES).join();
       for (E event : events) {
         if (event instanceof LogPage page) {
           writePage(page, output);
@@ -108,7 +120,7 @@ final class ReadCommand implements Callable<Integer>, ReadOnlyCommand {
     }
   }
 
-  private static void writePage(LogPage page, JsonGenerator output) throws IOException {
+  private void writePage(LogPage page, JsonGenerator output) throws IOException {
     for (LogRecord record : page.records()) {
       output.writeStartObject();
       output.writeStringField("log", page.logName());
@@ -122,6 +134,7 @@ final class ReadCommand implements Callable<Integer>, ReadOnlyCommand {
       output.writeBinaryField("payloadBase64", record.payload());
       output.writeEndObject();
       output.writeRaw('\n');
+      printedRecordCount.incrementAndGet();
     }
   }
 }

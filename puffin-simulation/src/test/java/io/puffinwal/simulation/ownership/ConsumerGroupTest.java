@@ -1,9 +1,11 @@
 package io.puffinwal.simulation.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.ConsumerNotFoundException;
+import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.SlotAssigned;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -130,6 +132,49 @@ class ConsumerGroupTest {
     simulation.waitUntilStable();
 
     assertThat(instance.stream.listAssignments()).allMatch(assignment -> assignment.token() > 1000);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void successorInAPlannedMoveExceedsTheEpochOfARestart() {
+    SimulatedInstance donor = simulation.startGroup(1).getFirst();
+    Runnable unblock = donor.blockApplication();
+    SimulatedInstance successor = simulation.startInstance(1);
+    base.waitUntil(() -> donor.listSlots().size() < EventConsumer.SLOT_COUNT);
+
+    donor.stream.listAssignments().forEach(assignment -> donor.restartSlot(assignment, 1000));
+    unblock.run();
+    simulation.waitUntilStable();
+
+    assertThat(successor.stream.listAssignments()).allMatch(each -> each.token() > 1000);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void restartAcceptsOnlyEpochsThatATokenCanExceed() {
+    SimulatedInstance instance = simulation.startGroup(1).getFirst();
+    long maxEpoch = (1L << 62) - (1L << 32) - 1;
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> instance.restartSlot(instance.stream.findAssignment(0), maxEpoch + 1))
+        .withMessageContaining("usedEpoch");
+    for (long usedEpoch = maxEpoch; usedEpoch < maxEpoch + 2; usedEpoch++) {
+      instance.restartSlot(instance.stream.findAssignment(0), usedEpoch);
+      simulation.waitUntilStable();
+
+      assertThat(instance.stream.findAssignment(0).token()).isGreaterThan(usedEpoch);
+    }
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void instanceStopsWhenAnotherProcessTakesItsName() {
+    SimulatedInstance replaced = simulation.startGroup(2).getFirst();
+
+    simulation.startInstance(replaced.name, 1);
+    base.waitUntil(() -> replaced.failure != null);
+
+    assertThat(replaced.failure)
+        .isInstanceOf(ClosedException.class)
+        .hasMessageContaining("memberName=" + replaced.name);
+    replaced.isLeaving = true;
   }
 
   @RepeatedTest(SEED_COUNT)

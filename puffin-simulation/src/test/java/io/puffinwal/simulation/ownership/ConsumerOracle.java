@@ -81,7 +81,14 @@ final class ConsumerOracle {
                 .isGreaterThanOrEqualTo(expectedStart);
           }
         }
-        case LogChange change -> changesBySlot.get(slot).checkChange(change);
+        case LogChange change -> {
+          changesBySlot.get(slot).checkChange(change);
+          if (change.kind() == LogChange.Kind.CREATED || change.kind() == LogChange.Kind.DELETED) {
+            assertThat(change.nextSequence())
+                .as("records that %s passes", change)
+                .isLessThanOrEqualTo(getProcessedEnd(change.logName()));
+          }
+        }
         case SlotProgress progress ->
             changesBySlot.get(slot).checkProgress(progress, ConsumerOracle.this);
       }

@@ -28,6 +28,10 @@ final class ConsumerSimulation {
   final ConsumerWorkload workload;
   ConsumerOptions options = ConsumerOptions.DEFAULT;
   Consumer<ConsumerGroupBuilder> configuration = _ -> {};
+
+  /** Whether the instances cancel polls, discard their results, and use callback executors. */
+  boolean losesPolls;
+
   private final List<SimulatedInstance> instances = new ArrayList<>();
 
   ConsumerSimulation(long seed, int nodesPerZone, int partitionCount, int logCount) {

@@ -2,8 +2,10 @@ package io.puffinwal.simulation.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.client.ConsumerExpiredException;
 import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.SlotAssigned;
+import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.NetworkProfile;
@@ -11,6 +13,7 @@ import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,7 @@ class RandomConsumerGroupTest {
   private GroupSimulation base;
   private RandomSource random;
   private boolean hasPeriodicDelivery;
+  private boolean losesPolls;
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("firstSeed", 1);
@@ -68,18 +72,53 @@ class RandomConsumerGroupTest {
     runSeed(seed);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void groupThatLosesPollsSkipsNoRecordAndRecovers(long seed) {
+    losesPolls = true;
+    runSeed(seed);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void expiredGroupPassesNoUnprocessedRecord(long seed) {
+    startSimulation(seed);
+    simulation.options = ConsumerOptions.DEFAULT.withLogChanges(Duration.ofMillis(300));
+    List<SimulatedInstance> instances = simulation.startGroup(random.nextInt(1, 4));
+
+    instances.forEach(instance -> instance.process.pause());
+    base.cluster.setRetentionLimits(new RetentionLimits(Map.of(), 1e-9));
+    base.waitUntil(
+        () ->
+            !base.cluster
+                .getState()
+                .consumers()
+                .listExpired(ConsumerSimulation.CONSUMER_NAME)
+                .isEmpty());
+    base.scheduler.runFor(Duration.ofNanos(random.drawNanos(1000, 10_000)));
+    instances.forEach(instance -> instance.process.resume());
+    base.waitUntil(() -> simulation.listInstances().isEmpty());
+
+    assertThat(instances).allMatch(each -> each.failure instanceof ConsumerExpiredException);
+  }
+
   @Test
   void seedDeterminesTheRun() {
     assertThat(new RandomConsumerGroupTest().runSeed(0))
         .isEqualTo(new RandomConsumerGroupTest().runSeed(0));
   }
 
-  private long runSeed(long seed) {
+  private void startSimulation(long seed) {
     random = new RandomSource(~seed);
     simulation =
         new ConsumerSimulation(
             seed, random.pickInt(1, 1, 2), random.pickInt(1, 4, 6), random.pickInt(1, 8, 40));
     base = simulation.base;
+  }
+
+  private long runSeed(long seed) {
+    startSimulation(seed);
+    simulation.losesPolls = losesPolls;
     if (hasPeriodicDelivery || random.drawChance(0.7)) {
       ConsumerOptions options =
           ConsumerOptions.DEFAULT.withLogChanges(Duration.ofMillis(random.pickInt(300, 1000)));
@@ -100,6 +139,7 @@ class RandomConsumerGroupTest {
     }
     base.runMillis((long) MAX_FAULT_MILLIS);
     base.cluster.getNetwork().heal();
+    simulation.losesPolls = false;
     startInstance();
     simulation.checkQuiescence();
     return base.scheduler.getDigest();

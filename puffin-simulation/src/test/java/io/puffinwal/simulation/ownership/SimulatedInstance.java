@@ -1,11 +1,15 @@
 package io.puffinwal.simulation.ownership;
 
+import static java.util.stream.Collectors.joining;
+
 import io.puffinwal.client.ConsumerEvent;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.SlotAssigned;
 import io.puffinwal.ownership.ConsumerGroup;
 import io.puffinwal.ownership.ConsumerGroupBuilder;
+import io.puffinwal.simulation.cluster.SimulatedCluster;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
@@ -31,6 +35,9 @@ final class SimulatedInstance {
   /** The slots whose pages it discards until their revocation. */
   private final List<SlotAssigned> restartedAssignments = new ArrayList<>();
 
+  /** The assignments that have lost a poll, and that it restarts only after the next one. */
+  private final List<SlotAssigned> lostAssignments = new ArrayList<>();
+
   private boolean isBlocked;
   private Runnable blockedStep;
 
@@ -38,7 +45,10 @@ final class SimulatedInstance {
     this.simulation = simulation;
     this.name = name;
     process = simulation.base.cluster.createProcess(host);
-    client = simulation.base.createClient(process);
+    client =
+        drawChanceIfLosingPolls(0.5)
+            ? createClientWithExecutor()
+            : simulation.base.createClient(process);
     stream = simulation.oracle.createStream(simulation.options.reportsChanges());
     ConsumerGroupBuilder builder =
         ConsumerGroup.createBuilder(
@@ -89,15 +99,27 @@ final class SimulatedInstance {
     getGroup().restartSlot(assignment, usedEpoch);
   }
 
+  private PuffinClient createClientWithExecutor() {
+    SimulatedCluster cluster = simulation.base.cluster;
+    return PuffinClient.createBuilder(
+            cluster.listNodes().stream().map(SimulatedNode::getAddress).collect(joining(",")))
+        .setCallbackExecutor(task -> process.schedule(drawNanos(50), task))
+        .build(process, cluster.getNetwork().createEndpoint(process));
+  }
+
   private void pollEvents() {
+    CompletableFuture<List<ConsumerEvent>> poll = getGroup().pollEvents(Duration.ofSeconds(1));
+    if (drawChanceIfLosingPolls(0.2)) {
+      process.schedule(drawNanos(50), () -> poll.cancel(false));
+    }
     var _ =
-        getGroup()
-            .pollEvents(Duration.ofSeconds(1))
-            .whenComplete(
-                (events, cause) ->
-                    process.schedule(
-                        simulation.base.scheduler.getRandom().drawNanos(0.1, maxProcessingMillis),
-                        cause == null ? () -> processEvents(events) : () -> exit(cause)));
+        poll.whenComplete(
+            (events, cause) ->
+                process.schedule(
+                    drawNanos(maxProcessingMillis),
+                    cause == null
+                        ? () -> processEvents(events)
+                        : poll.isCancelled() ? this::pollEvents : () -> exit(cause)));
   }
 
   private void processEvents(List<ConsumerEvent> events) {
@@ -105,18 +127,42 @@ final class SimulatedInstance {
       blockedStep = () -> processEvents(events);
       return;
     }
-    List<LogPage> processedPages = new ArrayList<>();
+    List<SlotAssigned> earlierLosses = List.copyOf(lostAssignments);
+    lostAssignments.clear();
+    boolean isDiscarded = drawChanceIfLosingPolls(0.03);
+    List<LogPage> committedPages = new ArrayList<>();
     for (ConsumerEvent event : events) {
-      simulation.base.scheduler.writeTrace(this, event);
+      simulation.base.scheduler.writeTrace(this, event, isDiscarded);
       stream.checkEvent(event);
-      if (event instanceof LogPage page
-          && !restartedAssignments.contains(stream.findAssignment(page.getSlot()))) {
+      SlotAssigned assignment = stream.findAssignment(event.getSlot());
+      if (!(event instanceof LogPage page) || restartedAssignments.contains(assignment)) {
+        continue;
+      }
+      if (earlierLosses.contains(assignment)) {
+        // Like a response of a gateway that was in flight during the restart.
+        committedPages.add(page);
+      } else if (isDiscarded) {
+        lostAssignments.add(assignment);
+      } else {
         simulation.oracle.processPage(page);
-        processedPages.add(page);
+        committedPages.add(page);
       }
     }
-    var _ = getGroup().commitEvents(processedPages);
+    earlierLosses.forEach(assignment -> getGroup().restartSlot(assignment, 0));
+    if (drawChanceIfLosingPolls(0.5)) {
+      lostAssignments.forEach(assignment -> getGroup().restartSlot(assignment, 0));
+      lostAssignments.clear();
+    }
+    var _ = getGroup().commitEvents(committedPages);
     pollEvents();
+  }
+
+  private boolean drawChanceIfLosingPolls(double probability) {
+    return simulation.losesPolls && simulation.base.scheduler.getRandom().drawChance(probability);
+  }
+
+  private long drawNanos(double maxMillis) {
+    return simulation.base.scheduler.getRandom().drawNanos(0.1, maxMillis);
   }
 
   private void exit(Throwable cause) {

@@ -188,6 +188,28 @@ class DeletedLogScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void listingDoesNotCountADamagedPageAsEmpty() {
+    startWithDeletedLogs(1);
+    Runnable allowJoinReads = dropMessages(matchType(MessageType.JOIN_READ));
+    Runnable resumeRepair = suspendRepair();
+    SimulatedClient owner = startClient();
+    disconnect(owner, ZONE_C);
+    waitForValue(owner.openWriter(log, 0));
+    damagePages(getVoter(ZONE_A));
+    SimulatedClient client = startClient();
+    Runnable reconnect = disconnect(client, ZONE_B);
+
+    var listing = client.listLogs();
+    runMillis(2000);
+
+    assertThat(listing.isDone()).as("listing from a damaged and a lagging zone").isFalse();
+    reconnect.run();
+    assertThat(waitForValue(listing)).hasSize(1);
+    allowJoinReads.run();
+    resumeRepair.run();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void readErrorIsNotRepairedFromAStaleAndARolledBackZone() {
     startWithDeletedLogs(1);
     // No disk mark is recorded, so zone C's rollback goes undetected.

@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.callback;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
+import io.puffinwal.client.internal.cluster.DeferredPolls;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,12 +12,11 @@ import java.util.concurrent.CompletableFuture;
 final class QueuedConsumer implements LogConsumer {
   private final LogConsumer consumer;
   private final CallbackQueue queue;
-  private final QueuedPolls<LogPage> polls;
 
   QueuedConsumer(LogConsumer consumer, CallbackQueue queue) {
     this.consumer = consumer;
     this.queue = queue;
-    polls = new QueuedPolls<>(consumer.getInfo().name(), consumer::pollPages, queue);
+    ((DeferredPolls) consumer).setPollExecutor(queue::addCallback);
   }
 
   @Override
@@ -25,8 +25,8 @@ final class QueuedConsumer implements LogConsumer {
   }
 
   @Override
-  public CompletableFuture<List<LogPage>> pollPages(Duration maxWait) {
-    return polls.startPoll(maxWait);
+  public CompletableFuture<List<LogPage>> pollPages(Duration maxWait, long maxBytes) {
+    return consumer.pollPages(maxWait, maxBytes);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.callback;
 import io.puffinwal.client.ConsumerEvent;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.EventConsumer;
+import io.puffinwal.client.internal.cluster.DeferredPolls;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,12 +12,11 @@ import java.util.concurrent.CompletableFuture;
 final class QueuedEventConsumer implements EventConsumer {
   private final EventConsumer consumer;
   private final CallbackQueue queue;
-  private final QueuedPolls<ConsumerEvent> polls;
 
   QueuedEventConsumer(EventConsumer consumer, CallbackQueue queue) {
     this.consumer = consumer;
     this.queue = queue;
-    polls = new QueuedPolls<>(consumer.getInfo().name(), consumer::pollEvents, queue);
+    ((DeferredPolls) consumer).setPollExecutor(queue::addCallback);
   }
 
   @Override
@@ -35,8 +35,8 @@ final class QueuedEventConsumer implements EventConsumer {
   }
 
   @Override
-  public CompletableFuture<List<ConsumerEvent>> pollEvents(Duration maxWait) {
-    return polls.startPoll(maxWait);
+  public CompletableFuture<List<ConsumerEvent>> pollEvents(Duration maxWait, long maxBytes) {
+    return consumer.pollEvents(maxWait, maxBytes);
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.DeferredPolls;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.reader.BatchAssembler;
@@ -29,6 +30,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +39,14 @@ import org.jspecify.annotations.Nullable;
  * its event loop.
  */
 final class ConsumerHandle
-    implements LogConsumer, EventConsumer, CallDispatcher.PendingCall, Watcher {
+    implements LogConsumer, EventConsumer, DeferredPolls, CallDispatcher.PendingCall, Watcher {
   private static final Duration MAX_WAIT = Duration.ofDays(1);
 
   /** The buffer is as large as the read-ahead of this many replays. */
   private static final long READ_AHEAD_MULTIPLIER = 16;
 
-  private record Poll(CompletableFuture<List<ConsumerEvent>> future, EventLoop.Timer timer) {}
+  private record Poll(
+      CompletableFuture<List<ConsumerEvent>> future, long maxBytes, EventLoop.Timer timer) {}
 
   private final ClusterView cluster;
   private final CallDispatcher dispatcher;
@@ -62,9 +65,7 @@ final class ConsumerHandle
   private final PrefixFollower follower;
   private final Set<Scope> operations = new LinkedHashSet<>();
 
-  /** Taken from the buffer for a poll that the application had cancelled. */
-  private List<ConsumerEvent> undeliveredEvents = List.of();
-
+  private volatile Executor pollExecutor = Runnable::run;
   private @Nullable Poll poll;
   private @Nullable PuffinException stopCause;
 
@@ -128,6 +129,11 @@ final class ConsumerHandle
   }
 
   @Override
+  public void setPollExecutor(Executor executor) {
+    pollExecutor = executor;
+  }
+
+  @Override
   public ConsumerInfo getInfo() {
     return info;
   }
@@ -147,16 +153,19 @@ final class ConsumerHandle
   /** A dependent stage would lose the pages of a poll that the application cancels. */
   @Override
   @SuppressWarnings("unchecked") // See followAllSlots.
-  public CompletableFuture<List<LogPage>> pollPages(Duration maxWait) {
-    return (CompletableFuture<List<LogPage>>) (CompletableFuture<?>) pollEvents(maxWait);
+  public CompletableFuture<List<LogPage>> pollPages(Duration maxWait, long maxBytes) {
+    return (CompletableFuture<List<LogPage>>) (CompletableFuture<?>) pollEvents(maxWait, maxBytes);
   }
 
   @Override
-  public CompletableFuture<List<ConsumerEvent>> pollEvents(Duration maxWait) {
+  public CompletableFuture<List<ConsumerEvent>> pollEvents(Duration maxWait, long maxBytes) {
     if (maxWait.isNegative() || maxWait.compareTo(MAX_WAIT) > 0) {
       throw new IllegalArgumentException("maxWait must be from 0 to 1 day: value=" + maxWait);
     }
-    return dispatcher.submit(future -> startPoll(maxWait, future));
+    if (maxBytes < 1) {
+      throw new IllegalArgumentException("maxBytes must be at least 1: value=" + maxBytes);
+    }
+    return dispatcher.submit(future -> startPoll(maxWait, maxBytes, future), this::failPoll);
   }
 
   @Override
@@ -221,31 +230,37 @@ final class ConsumerHandle
     }
   }
 
-  private void startPoll(Duration maxWait, CompletableFuture<List<ConsumerEvent>> future) {
+  private void startPoll(
+      Duration maxWait, long maxBytes, CompletableFuture<List<ConsumerEvent>> future) {
     if (stopCause != null) {
-      future.completeExceptionally(stopCause);
+      failPoll(future, stopCause);
     } else if (poll != null && !poll.future.isDone()) {
-      future.completeExceptionally(
-          new IllegalStateException("An earlier poll is pending: consumer=" + info.name()));
+      failPoll(
+          future, new IllegalStateException("An earlier poll is pending: consumer=" + info.name()));
     } else {
       if (poll != null) {
         poll.timer.cancel();
       }
-      poll =
-          new Poll(
-              future,
-              cluster.getLoop().schedule(maxWait.toNanos(), () -> future.complete(List.of())));
+      Runnable onTimeout = () -> pollExecutor.execute(() -> future.complete(List.of()));
+      poll = new Poll(future, maxBytes, cluster.getLoop().schedule(maxWait.toNanos(), onTimeout));
       deliverEvents();
     }
   }
 
   private void deliverEvents() {
-    if (poll != null && !poll.future.isDone()) {
-      undeliveredEvents = undeliveredEvents.isEmpty() ? buffer.takeEvents() : undeliveredEvents;
-      if (!undeliveredEvents.isEmpty() && poll.future.complete(undeliveredEvents)) {
-        undeliveredEvents = List.of();
-      }
+    Poll pending = poll;
+    if (pending != null && !pending.future.isDone() && !buffer.isEmpty()) {
+      pollExecutor.execute(
+          () -> {
+            if (!pending.future.isDone()) {
+              buffer.deliverEvents(pending.maxBytes, pending.future::complete);
+            }
+          });
     }
+  }
+
+  private void failPoll(CompletableFuture<List<ConsumerEvent>> future, RuntimeException cause) {
+    pollExecutor.execute(() -> future.completeExceptionally(cause));
   }
 
   private void startCommit(List<LogPage> pages, CompletableFuture<Void> future) {
@@ -330,7 +345,7 @@ final class ConsumerHandle
     readScope.end();
     if (poll != null) {
       poll.timer.cancel();
-      poll.future.completeExceptionally(cause);
+      failPoll(poll.future, cause);
     }
   }
 

@@ -2,30 +2,24 @@ package io.puffinwal.client.internal.consumer;
 
 import io.puffinwal.client.ConsumerEvent;
 import io.puffinwal.client.LogPage;
-import io.puffinwal.client.LogRecord;
-import io.puffinwal.client.SlotAssigned;
-import io.puffinwal.client.SlotRevoked;
+import io.puffinwal.client.internal.consumer.EventQueue.Entry;
 import io.puffinwal.protocol.Limits;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Flow;
+import java.util.function.Predicate;
 
 /**
- * Collects the events of a consumer, whose streams run on several event loops. Thread-safe.
+ * Collects the events of a consumer, whose streams run on several event loops. No other place holds
+ * an event that the application has not received. Thread-safe.
  *
  * <p>Pushes are accepted while the buffer is below its limit, counting the largest batch for each
  * stream that has received part of one. Streams with a backlog take turns, and each turn reserves
  * the size of a full page, so the buffer holds at most about twice its limit.
  */
 final class EventBuffer {
-  /** The approximate heap size of an event or a record, without payloads. */
-  private static final int OBJECT_OVERHEAD_BYTES = 64;
-
-  private record Entry(int slot, ConsumerEvent event, long sizeBytes) {}
-
   private final long limitBytes;
   private final Runnable onFirstEvent;
   private volatile boolean hasSpace = true;
@@ -34,8 +28,7 @@ final class EventBuffer {
   private final Set<Flow.Subscription> waitingStreams = new LinkedHashSet<>();
   private final Set<Flow.Subscription> readingStreams = new HashSet<>();
   private final Set<Flow.Subscription> assemblingStreams = new HashSet<>();
-  private List<Entry> entries = new ArrayList<>();
-  private long usedBytes;
+  private final EventQueue queue = new EventQueue();
 
   /** {@code onFirstEvent} runs on the adding thread whenever the buffer stops being empty. */
   EventBuffer(long limitBytes, Runnable onFirstEvent) {
@@ -47,19 +40,21 @@ final class EventBuffer {
     return hasSpace;
   }
 
+  synchronized boolean isEmpty() {
+    return queue.isEmpty();
+  }
+
   void addPage(Flow.Subscription stream, int slot, LogPage page) {
-    long sizeBytes = OBJECT_OVERHEAD_BYTES;
-    for (LogRecord record : page.records()) {
-      sizeBytes += OBJECT_OVERHEAD_BYTES + record.payload().length;
-    }
+    Entry entry = Entry.of(slot, page);
     synchronized (this) {
       readingStreams.remove(stream);
-      addEntry(new Entry(slot, page, sizeBytes));
+      changeQueue(() -> queue.addEntry(entry));
     }
   }
 
+  /** A revocation discards the pages, changes and progress of its slot. */
   synchronized void addEvent(ConsumerEvent event) {
-    addEntry(new Entry(event.getSlot(), event, 2 * OBJECT_OVERHEAD_BYTES));
+    changeQueue(() -> queue.addEntry(Entry.of(event.getSlot(), event)));
   }
 
   /** Requests one page of {@code stream} in its turn. Does nothing if it already waits or reads. */
@@ -86,37 +81,34 @@ final class EventBuffer {
     grantTurns();
   }
 
-  /** Discards the events of {@code slot}, except for its assignments and revocations. */
-  synchronized void discardSlot(int slot) {
-    entries.removeIf(
-        entry ->
-            entry.slot == slot
-                && !(entry.event instanceof SlotAssigned || entry.event instanceof SlotRevoked));
-    usedBytes = entries.stream().mapToLong(Entry::sizeBytes).sum();
-    grantTurns();
-  }
-
-  List<ConsumerEvent> takeEvents() {
+  /**
+   * Passes the next events, if there are any, to {@code receiver}. They stay in the buffer if that
+   * returns false. Calls must not overlap.
+   */
+  void deliverEvents(long maxBytes, Predicate<List<ConsumerEvent>> receiver) {
     List<Entry> taken;
     synchronized (this) {
-      taken = entries;
-      entries = new ArrayList<>();
-      usedBytes = 0;
+      taken = queue.takeEntries(maxBytes);
       grantTurns();
     }
-    return taken.stream().map(Entry::event).toList();
+    if (!taken.isEmpty() && !receiver.test(taken.stream().map(Entry::event).toList())) {
+      synchronized (this) {
+        changeQueue(() -> queue.restoreEntries(taken));
+      }
+    }
   }
 
-  private void addEntry(Entry entry) {
-    entries.add(entry);
-    usedBytes += entry.sizeBytes;
+  private void changeQueue(Runnable change) {
+    boolean wasEmpty = queue.isEmpty();
+    change.run();
     grantTurns();
-    if (entries.size() == 1) {
+    if (wasEmpty) {
       onFirstEvent.run();
     }
   }
 
   private void grantTurns() {
+    long usedBytes = queue.getSizeBytes();
     hasSpace = usedBytes + (long) assemblingStreams.size() * Limits.MAX_BATCH_BYTES < limitBytes;
     while (!waitingStreams.isEmpty()
         && usedBytes + (long) readingStreams.size() * Limits.MAX_READ_BYTES < limitBytes) {

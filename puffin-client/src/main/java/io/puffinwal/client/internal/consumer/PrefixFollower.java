@@ -73,7 +73,6 @@ final class PrefixFollower implements PartitionWatch.Listener {
     }
     assignment.scope.end();
     assignment.logs.forEach(FollowedLog::cancelTail);
-    context.buffer().discardSlot(slot);
     context.buffer().addEvent(new SlotRevoked(slot, assignment.token));
     stopUnusedWatches();
     cluster

@@ -339,6 +339,8 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
       }
     } else if (vote.result() == Result.FULL) {
       recordRefusal(slot, member.nodeId() + " has no space for the recovered tail");
+    } else if (!vote.isCountable()) {
+      recordRefusal(slot, member.nodeId() + " answered " + vote.result());
     } else if (slot.vote == null || vote.memberId() >= slot.vote.memberId()) {
       slot.vote = vote;
       maxVoteGeneration = Math.max(maxVoteGeneration, vote.generation());

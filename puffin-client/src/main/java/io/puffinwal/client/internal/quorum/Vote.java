@@ -12,6 +12,21 @@ import io.puffinwal.protocol.message.StoreCursorsResponse;
 public record Vote<R extends Message>(
     int zoneIndex, Result result, long memberId, long generation, R response) {
 
+  /**
+   * Returns true for the results that calls with this type of response evaluate. Any other says
+   * nothing about the voter's state: a page that is NOT_STORED, for example, is not an empty page.
+   */
+  boolean isCountable() {
+    return switch (result) {
+      case OK -> true;
+      case FENCED -> response instanceof StatusResponse || response instanceof AppendResponse;
+      case DELETED -> !(response instanceof ReplicaPage || response instanceof OpenSegments);
+      case GAP, CONFLICT -> response instanceof AppendResponse;
+      case NOT_STORED -> response instanceof StoreCursorsResponse;
+      case NOT_VOTER, EXPIRED_GENERATION, FULL, TRIMMED -> false;
+    };
+  }
+
   static <R extends Message> Vote<R> of(int zoneIndex, R response) {
     if (response instanceof StatusResponse status) {
       return new Vote<>(

@@ -26,6 +26,9 @@ final class HeartbeatWriter {
     /** Reports that no heartbeat has committed for the failure timeout, once per stall. */
     void handleStall();
 
+    /** Reports that this member's log is fenced and has grown since. It may repeat. */
+    void handleForeignHeartbeat();
+
     /** Reports that the first open has failed, or that the client is closed. */
     void handleFatalFailure(Throwable cause);
   }
@@ -137,6 +140,7 @@ final class HeartbeatWriter {
             LOG.error(
                 "Another process uses this member's name, so this one owns nothing until that one stops: log={}",
                 logName);
+            listener.handleForeignHeartbeat();
           }
           scope.schedule(
               previousEndSequence < 0 ? context.self().failureTimeoutNanos() : MAX_GRACE_NANOS,

@@ -35,6 +35,7 @@ public final class Membership implements HeartbeatWriter.Listener {
 
   private final CompletableFuture<Boolean> admission = new CompletableFuture<>();
   private final CompletableFuture<Throwable> termination = new CompletableFuture<>();
+  private final CompletableFuture<Throwable> replacement = new CompletableFuture<>();
   private volatile int memberId = NO_MEMBER;
   private volatile MemberStatus status = MemberStatus.EMPTY;
   private volatile long lastUpdateNanos;
@@ -100,6 +101,14 @@ public final class Membership implements HeartbeatWriter.Listener {
     return termination;
   }
 
+  /**
+   * Returns a future that completes when another process has taken this member's name. Unless it is
+   * stopped, this member joins again after that one has ended.
+   */
+  public CompletableFuture<Throwable> getReplacement() {
+    return replacement;
+  }
+
   /** Hands all items over, and then stops. */
   public void leaveGroup() {
     if (!isLeaving && !scope.isClosed()) {
@@ -159,6 +168,21 @@ public final class Membership implements HeartbeatWriter.Listener {
   @Override
   public void handleStall() {
     workers.restartStandbys();
+  }
+
+  /** A recovery of the log can also add records, so the table must confirm the other process. */
+  @Override
+  public void handleForeignHeartbeat() {
+    MemberInfo self = context.self();
+    if (getTable().getMembers().values().stream()
+        .anyMatch(
+            other ->
+                other.name().equals(self.name()) && other.incarnation() != self.incarnation())) {
+      replacement.complete(
+          new ClosedException(
+              "Another process has joined with this member's name: group=%s memberName=%s. Give each process its own name."
+                  .formatted(context.names().groupName(), self.name())));
+    }
   }
 
   @Override

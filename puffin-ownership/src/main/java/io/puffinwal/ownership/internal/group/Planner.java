@@ -30,9 +30,6 @@ final class Planner {
   /** A group without owners waits at most this long for further members. */
   private static final long MAX_STARTUP_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** The client refuses greater tokens, and a slot shares its token among its items. */
-  private static final long MAX_FENCING_EPOCH = (1L << 62) - (1L << 32);
-
   /** Identifies one step of a move, which has its own deadline. */
   private record MoveStep(long token, int successorId, boolean isReleasing) {}
 
@@ -138,7 +135,7 @@ final class Planner {
         }
       }
       case FENCED -> {
-        if (isOwner && report.epoch() < MAX_FENCING_EPOCH) {
+        if (isOwner && Worker.canExceedEpoch(report.epoch(), assignment.token())) {
           long token = Math.max(assignment.token(), report.epoch()) + 1;
           setAssignment(unitKey, assignment.withToken(token));
         }

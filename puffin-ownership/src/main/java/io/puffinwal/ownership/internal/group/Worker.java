@@ -5,6 +5,14 @@ package io.puffinwal.ownership.internal.group;
  * no method may block. The calls are {@code (startStandby | catchUp)* (acquire release?)? close}.
  */
 public interface Worker {
+  /** The client refuses greater tokens, and a slot shares its token among its items. */
+  long MAX_FENCING_EPOCH = (1L << 62) - (1L << 32);
+
+  /** Returns false if the group ignores {@link Listener#handleFenced} for the owner of a token. */
+  static boolean canExceedEpoch(long epoch, long token) {
+    return epoch < MAX_FENCING_EPOCH || epoch <= token;
+  }
+
   /** Creates the worker of an item. */
   interface Factory {
     Worker createWorker(String itemName, Listener listener);

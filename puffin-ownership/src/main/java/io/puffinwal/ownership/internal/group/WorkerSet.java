@@ -157,7 +157,12 @@ final class WorkerSet {
       long unitKey = table.getUnitKey(item.key);
       Assignment assignment = getAssignment(unitKey);
       if (item.isAssigned && assignment.isReleasing()) {
-        isCompleteByUnit.merge(unitKey, !item.phase.isOwning(), Boolean::logicalAnd);
+        // The successor gets the next token, so the coordinator must raise this one first.
+        boolean needsToken = item.usedEpoch > assignment.token();
+        if (needsToken) {
+          reports.add(new Report(Report.Kind.FENCED, item.key, assignment.token(), item.usedEpoch));
+        }
+        isCompleteByUnit.merge(unitKey, !item.phase.isOwning() && !needsToken, Boolean::logicalAnd);
         continue;
       }
       if (!item.isAssigned && !assignment.isReleasing()) {
