@@ -10,8 +10,11 @@ import io.puffinwal.cli.export.ExportLine.Header;
 import io.puffinwal.cli.export.ExportLine.RecordLine;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.ConsumerRegistration;
+import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
@@ -109,6 +112,28 @@ class CrashedClusterExportTest {
     assertThat(export.listRecords()).map(RecordLine::truncated).containsExactly(true, true, false);
     assertThat(export.listLines(ConsumerLine.class))
         .containsExactly(new ConsumerLine("feed", "log", "", false, false, false));
+  }
+
+  @Test
+  void reportsCursorsThatAreNotMigrated() throws IOException {
+    startCluster(1, 1);
+    var consumer =
+        new ConsumerRegistration(
+            List.of(7L), ConsumerName.of("feed", "log"), "", 0, false, false, /* format2Id= */ 8);
+    // The migration cannot read the consumer's registers.
+    cluster
+        .getNetwork()
+        .addDropFilter(
+            delivery ->
+                delivery.message() instanceof GetStatus request
+                    && request.id().name().isRegister());
+    cluster.changeState(state -> state.withConsumers(state.consumers().putConsumer(consumer)));
+    runMillis(500);
+
+    assertThat(exportDisks(snapshotDisks(cluster.listNodes())).problems)
+        .singleElement()
+        .asString()
+        .contains("stored under version 0.2");
   }
 
   @Test

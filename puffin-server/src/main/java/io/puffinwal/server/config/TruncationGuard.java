@@ -229,7 +229,8 @@ public final class TruncationGuard {
       throw root.createError(
           key,
           "this key was set and is now missing, so the file may be incomplete. To remove it, "
-              + (isList ? "write '%s: []'".formatted(key) : END_MARKER_ADVICE));
+              + (isList ? "write '%s: []', or ".formatted(key) : "")
+              + END_MARKER_ADVICE);
     }
   }
 

@@ -3,6 +3,9 @@ package io.puffinwal.server.metadata;
 import static io.puffinwal.server.metadata.ZooKeeperMetadataStore.EMPTY_VALUE;
 import static io.puffinwal.server.metadata.ZooKeeperMetadataStore.ROOT_PATH;
 
+import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.runtime.InputFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +17,7 @@ import java.security.Security;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -43,6 +47,8 @@ final class ZnodeAccess {
 
   /** With a secret, all identities of the session until {@link #protectZnodes} has narrowed it. */
   private volatile List<ACL> acl;
+
+  private volatile boolean isDeferred;
 
   private ZnodeAccess(List<String> credentials, List<ACL> acl) {
     this.credentials = credentials;
@@ -123,9 +129,62 @@ final class ZnodeAccess {
     return acl;
   }
 
-  /** Protects the root and its descendants. The result is false if the root does not exist. */
+  /** Returns true while the znodes stay open for the nodes of an earlier release. */
+  boolean isDeferred() {
+    return isDeferred;
+  }
+
+  /**
+   * Protects the root and its descendants. The result is false if the root does not exist, or if
+   * the protection is deferred.
+   */
   CompletableFuture<Boolean> protectZnodes(ZooKeeper zooKeeper) {
-    acl = ZooDefs.Ids.CREATOR_ALL_ACL;
+    return readAcl(zooKeeper, ROOT_PATH)
+        .thenCompose(
+            rootAcl ->
+                rootAcl.equals(ZooDefs.Ids.OPEN_ACL_UNSAFE)
+                    ? hasEarlierRelease(zooKeeper)
+                    : CompletableFuture.completedFuture(false))
+        .thenCompose(
+            mayLackSecret -> {
+              isDeferred = mayLackSecret;
+              acl = mayLackSecret ? ZooDefs.Ids.OPEN_ACL_UNSAFE : ZooDefs.Ids.CREATOR_ALL_ACL;
+              return mayLackSecret ? CompletableFuture.completedFuture(false) : applyAcl(zooKeeper);
+            });
+  }
+
+  /**
+   * Yields true if a node has last started with release 0.3. The upgrade from it can introduce the
+   * secret, and the first upgraded node must not lock out the others.
+   */
+  private static CompletableFuture<Boolean> hasEarlierRelease(ZooKeeper zooKeeper) {
+    String path = ROOT_PATH + "/" + StoredClusterState.KEY;
+    CompletableFuture<Optional<byte[]>> value = new CompletableFuture<>();
+    zooKeeper.getData(
+        path,
+        false,
+        (code, _, _, data, _) -> completeRequest(value, code, path, Optional.ofNullable(data)),
+        null);
+    return value.thenApply(data -> data.filter(ZnodeAccess::listsEarlierRelease).isPresent());
+  }
+
+  private static boolean listsEarlierRelease(byte[] clusterState) {
+    try {
+      StoredClusterState stored = StoredClusterState.decodeCopy(clusterState);
+      return stored != null
+          && stored.state().nodes().values().stream()
+              .map(NodeInfo::release)
+              .anyMatch(
+                  release ->
+                      !release.equals(Release.UNKNOWN)
+                          && release.maxFeatureLevel() < Release.RELEASE_040_FEATURE_LEVEL);
+    } catch (MalformedDataException e) {
+      // No node can run on this state, so none is locked out.
+      return false;
+    }
+  }
+
+  private CompletableFuture<Boolean> applyAcl(ZooKeeper zooKeeper) {
     return readSessionAcl(zooKeeper)
         .thenCompose(
             sessionAcl -> {

@@ -46,6 +46,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
   static final byte[] EMPTY_VALUE = new byte[0];
 
   static final int OPERATION_TIMEOUT_MILLIS = 3000;
+  private static final int DEFERRED_ACL_INTERVAL_SECONDS = 5;
   private static final Set<String> OWN_TOP_LEVEL_ZNODES = Set.of("puffin", "zookeeper");
 
   private final String connectString;
@@ -151,6 +152,12 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
       var _ =
           reloadExecutor.scheduleWithFixedDelay(
               () -> secretFileError = access.findFileError(file), 1, 1, TimeUnit.SECONDS);
+      var _ =
+          reloadExecutor.scheduleWithFixedDelay(
+              this::protectIfDeferred,
+              DEFERRED_ACL_INTERVAL_SECONDS,
+              DEFERRED_ACL_INTERVAL_SECONDS,
+              TimeUnit.SECONDS);
     }
     monitor = new EnsembleMonitor(connectString, tlsFiles);
   }
@@ -208,8 +215,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
   }
 
   /**
-   * Returns true if the ACL could not be set, or if there is no secret although the ensemble holds
-   * other applications' znodes.
+   * Returns true if the ACL is deferred or could not be set, or if there is no secret although the
+   * ensemble holds other applications' znodes.
    */
   public boolean isUnprotected() {
     return isUnprotected;
@@ -301,6 +308,13 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     }
   }
 
+  /** A serving node rarely reads the cluster state, so no read would notice the upgrade's end. */
+  private void protectIfDeferred() {
+    if (access.isDeferred()) {
+      session.submitRequest(this::protectZnodes);
+    }
+  }
+
   /** Protects znodes that were created without the current secret. A later read retries it. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callbacks record the results.
   private void protectZnodes(ZooKeeper zooKeeper) {
@@ -315,7 +329,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         .whenComplete(
             (isApplied, error) -> {
               isAclPending = error != null || !isApplied;
-              isUnprotected = error != null;
+              isUnprotected = error != null || access.isDeferred();
               if (error != null && !isClosed) {
                 LOGGER.warn("Cannot set the ACL of the znodes: {}", error.getMessage());
               }

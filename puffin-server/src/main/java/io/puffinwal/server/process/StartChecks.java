@@ -1,5 +1,6 @@
 package io.puffinwal.server.process;
 
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.server.config.ConfigFiles;
 import io.puffinwal.server.config.NodeConfig;
@@ -22,6 +23,23 @@ public final class StartChecks {
     ConfigFiles.checkFiles(config);
     computeBudget(config);
     checkDirectory(config);
+    checkZone(config);
+  }
+
+  /** A start compares the zone with the metadata store's state, of which the node has a copy. */
+  private static void checkZone(NodeConfig config) throws IOException {
+    Path directory = config.dataDirectory();
+    StoredClusterState copy =
+        DataDirectory.isFormatted(directory)
+            ? StoredClusterState.decodeCopy(DataDirectory.readNodeMetadata(directory))
+            : null;
+    NodeInfo node = copy == null ? null : copy.state().nodes().get(config.nodeId());
+    String zone = config.node().zone();
+    if (node != null && zone != null && !zone.equals(node.zone())) {
+      throw new IOException(
+          "Node %s is registered in zone %s, but its configuration states zone %s, so its start would fail."
+              .formatted(node.id(), node.zone(), zone));
+    }
   }
 
   /** Returns the ways, each with its fix, in which a node that may start is open to other users. */

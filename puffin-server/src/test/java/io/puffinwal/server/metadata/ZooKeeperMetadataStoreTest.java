@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.hash.Hashing;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.server.fixture.ClusterStates;
 import io.puffinwal.server.lifecycle.ClusterBootstrap;
+import io.puffinwal.server.lifecycle.InitialClusterState;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.lifecycle.RecordedMark;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
@@ -31,6 +34,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -352,6 +356,45 @@ class ZooKeeperMetadataStoreTest {
     while (!String.valueOf(store.getSecretFileError()).contains(expectedText)) {
       Thread.sleep(10);
     }
+  }
+
+  @Test
+  void defersTheFirstAclUntilNoNodeRunsAnEarlierRelease() throws Exception {
+    String path = "/puffin/" + StoredClusterState.KEY;
+    try (var otherClient = openOtherClient()) {
+      otherClient
+          .create()
+          .creatingParentsIfNeeded()
+          .forPath(path, encodeState(new Release("0.3.1", 5)));
+      try (var store = openProtectedStore(SECRET)) {
+        store.startMonitor();
+        ZooKeeper zooKeeper = otherClient.getZookeeperClient().getZooKeeper();
+        while (!store.isUnprotected() && canListZnodes(zooKeeper)) {
+          readValue(store, StoredClusterState.KEY);
+        }
+        assertThat(canListZnodes(zooKeeper)).isTrue();
+
+        otherClient.setData().forPath(path, encodeState(Release.CURRENT));
+
+        while (store.isUnprotected()) {
+          Thread.sleep(50);
+        }
+        assertThat(canListZnodes(zooKeeper)).isFalse();
+      }
+    }
+  }
+
+  private static byte[] encodeState(Release release) {
+    ClusterState state =
+        InitialClusterState.create(
+            new UUID(1, 1),
+            Stream.of("a", "b", "c")
+                .map(zone -> new NodeRegistration(zone + 1, zone, zone + ":7400"))
+                .toList(),
+            1);
+    return StoredClusterState.createFirst(
+            state.withNode(state.nodes().firstEntry().getValue().withRelease(release)))
+        .encodeValue();
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -108,7 +109,7 @@ class NodeServerLifecycleTest {
     Files.writeString(file, textWithoutLimits);
 
     assertThatThrownBy(() -> cluster.startNode(cluster.loadConfig("a1")))
-        .hasMessageContaining("write 'limits: []'");
+        .hasMessageContainingAll("write 'limits: []'", "end the file with the line '...'");
   }
 
   @Test
@@ -171,6 +172,23 @@ class NodeServerLifecycleTest {
       }
       result.get();
     }
+  }
+
+  @Test
+  void checkRefusesAnotherZoneThanTheStoredOne() throws Exception {
+    NodeConfig config = cluster.loadConfig("a1", Map.of("PUFFIN_CONFIG_ZONE", "a"));
+    try (var _ = cluster.startNode(config)) {
+      while (StoredClusterState.decodeCopy(DataDirectory.readNodeMetadata(config.dataDirectory()))
+          == null) {
+        Thread.sleep(50);
+      }
+    }
+
+    StartChecks.checkNode(config);
+    assertThatThrownBy(
+            () ->
+                StartChecks.checkNode(cluster.loadConfig("a1", Map.of("PUFFIN_CONFIG_ZONE", "b"))))
+        .hasMessageContaining("registered in zone a, but its configuration states zone b");
   }
 
   @Test
