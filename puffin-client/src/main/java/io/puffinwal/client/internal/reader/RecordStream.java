@@ -408,6 +408,8 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     if (view == null) {
       return;
     }
+    // The pushes may have ended inside a batch.
+    reportAssembly();
     deliverPages();
     if (scope.isEnded() || !readyPages.isEmpty()) {
       return;
