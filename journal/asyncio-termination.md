@@ -10,3 +10,5 @@ The tester and the review proposed one cached future. But `wait_for` cancels the
 Waits for a page and for capacity use it too, because a timeout in a loop leaked the same way there.
 
 Test: `test_asyncio_termination_is_exact_and_survives_timeouts` in `test_interruptions.py`.
+
+The scripts of these finds pass. The tests of the bug fail on 0.4.0.

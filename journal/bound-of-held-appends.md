@@ -16,3 +16,5 @@ If a suspension has stopped the monotonic clock, the process cannot tell it from
 If both clocks stop, no local bound exists at all. The Javadoc names this remainder. The bound of a committed record, which is the documented use, was always right.
 
 Tests: `lastTimestampBoundsAnAppendThatIsHeldAfterAPause` and `lastTimestampOfAHeldAppendIgnoresAStepOfTheWallClock` in `RunningClockScenarioTest`.
+
+The scripts of these finds pass. The tests of the bug fail on 0.4.0.

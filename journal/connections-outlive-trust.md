@@ -16,3 +16,5 @@ That fix would have turned every expiry into an outage for Python, which read it
 
 Tests: `removedAuthorityLosesOnlyItsOwnConnections` in `MutualTlsTest`, `closesEachConnectionOfARemovedAuthority` in `ReloadingSslContextTest`, `ZooKeeperProtocolIT`,
 and `test_removed_authority_ends_connections_and_sessions_and_renewed_files_are_used` in `test_listener.py`.
+
+The scripts of these finds pass. The tests of the bug fail on 0.4.0.

@@ -7,3 +7,4 @@ Found by an independent tester of 0.4.0 (a model): find 6 of the security tests,
 The documented default level also applied to the libraries, which log frames, bodies and headers. Only ZooKeeper's level was fixed.
 
 Test: `test_debug_log_has_no_payload` in `test_listener.py`. The find's script also covers the backup.
+It passes with `--allow-local-callers` added to its gateway, which [another fix](gateway-local-callers.md) requires.

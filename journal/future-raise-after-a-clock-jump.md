@@ -31,3 +31,5 @@ The cap in `computeTimestamp` is gone. The stopped writer's pending appends are 
 
 `RunningClockScenarioTest`: `raiseToAJumpedClocksTimeIsRefused`, `raiseToAJumpedClocksTimeReachesNoEntry`, `heldRaiseAppliesOnlyToLaterAppends` and `importOfAJumpedClocksTimeIsRefused`.
 The last one was an expected failure that required an `IllegalArgumentException`. It now requires the stop, and that the log lacks the record. The test that asserted the cap is deleted.
+
+The scripts of these finds pass. The tests of the bug fail on 0.4.0.

@@ -8,3 +8,5 @@ Found by an independent tester of 0.4.0 (a model): finds 3 and 13 of the gateway
 An append after `close` wrote to the ended stream, and the error handler then failed on an error without metadata.
 
 Test: `test_node_client_copies_validates_and_refuses_after_its_close` in `test_interruptions.py`.
+
+The scripts of these finds pass. The tests of the bug fail on 0.4.0.

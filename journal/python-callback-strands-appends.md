@@ -10,3 +10,5 @@ Found by an independent tester of 0.4.0 (a model): find 12 of the gateway tests,
 The review proposed to swallow it only on the response thread, but gRPC's own thread completes the unary calls, and must survive too.
 
 Test: `test_callback_that_raises_strands_no_append` in `test_interruptions.py`.
+
+The scripts of these finds pass. The tests of the bug fail on 0.4.0.

@@ -9,3 +9,5 @@ Python first waited for all appends without a timeout, although the deletion is 
 `GatewayWriter` now submits its queue first, and gives it up after 5 s without a commit. Python waits for the writer's final progress, because the reply can precede the last outcomes.
 
 Tests: `test_log_at_its_quota_can_be_deleted` in `test_limits.py`, and `test_deletion_first_commits_the_queued_appends` in `test_interruptions.py`.
+
+The scripts of these finds pass. The tests of the bug fail on 0.4.0.

@@ -10,3 +10,4 @@ CPython runs handlers only at calls and backward jumps. `_accept_append` now com
 Stopping the writer in an `except` clause would not depend on the interpreter, but would make every pending append unknown at an ordinary shutdown.
 
 Test: `test_interrupted_submissions_leave_no_append_without_an_outcome` in `test_interruptions.py`.
+Its first version used a real timer signal, and passed without the fix. It now raises at each call and return of a submission in turn.

@@ -14,3 +14,5 @@ than an iterator class, but it too is exhausted by an exception.
 
 Tests in `test_interruptions.py`: `test_random_cancellations_and_iterators_deliver_each_record_once` is the property test. `test_blocking_iterators_share_the_position`, `test_interrupted_replay_never_ends_normally`
 and `test_failed_read_keeps_failing` show the single cases.
+
+The scripts of these finds pass. The tests of the bug fail on 0.4.0.

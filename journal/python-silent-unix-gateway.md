@@ -15,3 +15,5 @@ grpcio starts a ping's timeout only after its write, which a full socket never f
 The monitor counts its ticks, so a process that was paused or held the GIL gives up no healthy gateway. It costs one health call every 2 s while a call is open.
 
 Test: `test_silent_gateway_on_a_unix_socket_is_given_up` in `test_interruptions.py`.
+
+The scripts of these finds pass. The tests of the bug fail on 0.4.0.

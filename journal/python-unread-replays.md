@@ -7,3 +7,5 @@ Found by an independent tester of 0.4.0 (a model): find 14 of the gateway tests,
 gRPC's bandwidth probes enlarged every stream's window, so 80 unread replays buffered over 512 MiB. The probes are now off. The gateway runs beside its application, where a small window costs little.
 
 Test: `test_unread_replays_buffer_little` in `test_interruptions.py`.
+
+The scripts of these finds pass. The tests of the bug fail on 0.4.0.

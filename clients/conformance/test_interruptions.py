@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import itertools
 import json
 import random
 import signal
@@ -86,28 +87,24 @@ def test_interrupted_replay_never_ends_normally(gateway, client, log_name, form)
 
 
 def test_interrupted_submissions_leave_no_append_without_an_outcome(client, log_name):
-    def raise_alarm(*_):
-        if is_submitting:
+    def raise_alarm(_frame, event, _argument):
+        """CPython runs signal handlers at these events."""
+        if event in ("call", "c_return") and next(event_indexes) == alarm_index:
             raise AlarmError
 
     writer = client.open_writer(log_name)
-    generator = random.Random(0)
-    is_submitting = False
-    previous_handler = signal.signal(signal.SIGPROF, raise_alarm)
-    try:
-        for _ in range(300):
-            with suppress(AlarmError, puffinwal.QueueFullError):
-                try:
-                    is_submitting = True
-                    signal.setitimer(signal.ITIMER_PROF, generator.uniform(1e-4, 1e-3))
-                    for _ in range(1000):
-                        writer.submit_record(b"")
-                finally:
-                    is_submitting = False
-            writer.wait_for_commit(TIMEOUT_SECONDS)
-    finally:
-        signal.setitimer(signal.ITIMER_PROF, 0)
-        signal.signal(signal.SIGPROF, previous_handler)
+    for alarm_index in itertools.count():  # noqa: B007
+        event_indexes = itertools.count()
+        try:
+            sys.setprofile(raise_alarm)
+            writer.submit_record(b"")
+            break
+        except AlarmError:
+            pass
+        finally:
+            sys.setprofile(None)
+        writer.wait_for_commit(TIMEOUT_SECONDS)
+    assert alarm_index > 5
     assert writer.append_record(b"last", TIMEOUT_SECONDS) == writer.committed_end_sequence - 1
 
 

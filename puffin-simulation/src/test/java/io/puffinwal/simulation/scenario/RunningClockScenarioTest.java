@@ -270,7 +270,8 @@ class RunningClockScenarioTest extends DirectClientScenario {
   @RepeatedTest(2)
   void raiseToAJumpedClocksTimeReachesNoEntry() {
     startWriter();
-    process.shiftWallClock(Duration.ofDays(365));
+    // A deleted log keeps a bound that is less than a day ahead.
+    process.shiftWallClock(Duration.ofHours(1));
     writer.raiseTimestamp(process.getWallClockMillis());
     var _ = writer.deleteLog();
     runMillis(2_000);
