@@ -108,6 +108,46 @@ def test_interrupted_submissions_leave_no_append_without_an_outcome(client, log_
     assert writer.append_record(b"last", TIMEOUT_SECONDS) == writer.committed_end_sequence - 1
 
 
+def test_signal_handler_can_close_a_writer_during_a_submission(client, log_name):
+    def close_writer(_frame, event, _argument):
+        if event in ("call", "c_return") and next(event_indexes) == close_index:
+            writer.close()
+
+    for close_index in range(30):  # noqa: B007
+        writer = client.open_writer(log_name)
+        event_indexes = itertools.count()
+        with suppress(puffinwal.AppendRejectedError):
+            try:
+                sys.setprofile(close_writer)
+                outcome = writer.submit_record(b"")
+            finally:
+                sys.setprofile(None)
+            outcome.exception(TIMEOUT_SECONDS)
+
+
+def test_waiting_deletions_stop_no_append_and_survive_a_cancellation(cluster, client, log_name):
+    async def delete_logs():
+        async with puffinwal.aio.Client(gateway.address) as aio_client:
+            live_writer = await aio_client.open_writer("live-" + log_name)
+            writer = await aio_client.open_writer(log_name)
+            await writer.append_record(b"held")
+            deletions = [asyncio.create_task(writer.delete_log()) for _ in range(5000)]
+            await asyncio.sleep(0)
+            await live_writer.raise_timestamp(1)
+            assert await live_writer.append_record(b"first") == 0
+            assert not any(deletion.done() for deletion in deletions)
+            for deletion in deletions:
+                deletion.cancel()
+            await asyncio.wait(deletions)
+            await aio_client.drop_consumer(log_name)
+            await writer.termination
+
+    client.open_consumer(log_name, log_name).close()
+    with Gateway(cluster, find_free_address(), f"--timeout={TIMEOUT_SECONDS}s") as gateway:
+        asyncio.run(delete_logs())
+    assert client.list_logs(log_name) == []
+
+
 def test_failed_read_keeps_failing(client, log_name):
     records = client.open_reader(log_name).replay_records(0).iterate_records()
     for _ in range(2):
@@ -281,6 +321,7 @@ const payloads = [Buffer.alloc(1)];
 const appends = Array.from({{ length: 64 }}, (_, index) => writer.appendBatch(payloads.fill(payloads[0].fill(index))));
 await Promise.all(appends);
 appends.push(writer.appendBatch(payloads));
+await (await stream.openWriter("closed")).runCommand({{ close: {{}} }});
 stream.close();
 const late = await writer.appendBatch(payloads);
 errors.push(await writer.runCommand({{ verifyOwnership: {{}} }}).catch((error) => error.code));

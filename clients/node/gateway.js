@@ -15,7 +15,12 @@ const MAX_BATCH_BYTES = 2 << 20;
 
 export function connectGateway(address) {
   const { Gateway } = grpc.loadPackageDefinition(definition).puffinwal.v1;
-  return new Gateway(address, grpc.credentials.createInsecure(), { "grpc.max_reconnect_backoff_ms": 1000 });
+  return new Gateway(address, grpc.credentials.createInsecure(), {
+    "grpc.max_reconnect_backoff_ms": 1000,
+    // These end the calls to a gateway that is silent for 20 s.
+    "grpc.keepalive_time_ms": 10_000,
+    "grpc.keepalive_timeout_ms": 10_000,
+  });
 }
 
 /** Returns an Error with the fields of a Failure, such as its `code`. */
@@ -167,7 +172,9 @@ class Writer {
   /** Runs a WriteCommand such as `{ verifyOwnership: {} }` or `{ truncate: { startSequence } }`. */
   async runCommand(command) {
     if (this.#stopCause) throw this.#stopCause;
-    await this.#stream.runRequest({ ...command, writerId: this.opened.writerId });
+    const request = { ...command, writerId: this.opened.writerId };
+    if (!command.close) await this.#stream.runRequest(request);
+    else if (!this.#stream.refusalCause) this.#stream.sendRequest(request); // It has no reply.
   }
 
   handleProgress({ committedEndSequence, stop }) {

@@ -22,7 +22,8 @@ class Stream:
     """Thread-safe. gRPC sends the requests on one thread, and another one handles the responses."""
 
     def __init__(self, connection: Connection, method_name: str) -> None:
-        self.lock = threading.Lock()
+        # A signal handler may close a writer on a thread that holds it.
+        self.lock = threading.RLock()
         self.termination: Future[None] = ClientFuture()
         self.end_cause: Exception | None = None
         self._connection = connection
@@ -43,10 +44,14 @@ class Stream:
             if self.end_cause is None:
                 command.request_id = next(self._request_ids)
                 self._pending_replies[command.request_id] = (future, decode)
-                self.send_command(command)
+                self._send_request(command)
                 return future
         future.set_exception(self.end_cause)
         return future
+
+    def _send_request(self, command: Any) -> None:
+        """The caller holds the lock."""
+        self.send_command(command)
 
     def _iterate_requests(self) -> Iterator[Any]:
         return iter(self._commands.get, None)

@@ -26,6 +26,8 @@ _TARGET_REQUEST_BYTES = 4096 * _RECORD_OVERHEAD_BYTES
 _RESPONSE_WINDOW = 3
 _MAX_REQUEST_INTERVAL_SECONDS = 1e-3
 _INTERVAL_PER_PENDING_APPEND_SECONDS = 1e-4
+# The gateway reads no append of a call with 4,096 unanswered requests, so further ones wait here.
+_MAX_SENT_REQUEST_COUNT = 3000
 # This command only causes a request, which raises the limit on responses.
 _RAISE_LIMIT = object()
 
@@ -68,6 +70,7 @@ class WriteStream(Stream):
         self.pending_count = 0
         self._response_count = 0
         self._response_limit = 0
+        self._deferred_requests: deque[pb.WriteCommand] = deque()
         super().__init__(connection, "Write")
 
     def accepts_writers(self) -> bool:
@@ -86,6 +89,18 @@ class WriteStream(Stream):
             raise ValueError(f"A log name has at most {_MAX_NAME_LENGTH} bytes: length={len(log_name)}")
         request = pb.OpenWriter(log_name=log_name, fencing_token=fencing_token)
         return self.start_request(pb.WriteCommand(open=request), add_writer)
+
+    def _send_request(self, command: pb.WriteCommand) -> None:
+        if command.HasField("raise_timestamp"):  # Appends wait for it, and the gateway answers it at once.
+            self.send_command(command)
+        else:
+            self._deferred_requests.append(command)
+            self._send_deferred_requests()
+
+    def _send_deferred_requests(self) -> None:
+        deferred = self._deferred_requests
+        while deferred and len(self._pending_replies) - len(deferred) < _MAX_SENT_REQUEST_COUNT:
+            self.send_command(deferred.popleft())
 
     def _iterate_requests(self) -> Iterator[pb.WriteRequest]:
         commands = self._commands
@@ -127,6 +142,7 @@ class WriteStream(Stream):
         committed_appends: list[Append] = []
         # A lock per writer's progress would make this thread and an appending one switch at each record.
         with self.lock:
+            self._send_deferred_requests()
             signals = [
                 (writer, progress)
                 for progress in response.progress
@@ -252,8 +268,7 @@ class Writer:
 
         Appends that the nodes keep refusing for lack of space fail, so that a full log can be deleted.
         """
-        with self:
-            self._start_delete().result()
+        self._start_delete().result()
 
     def close(self) -> None:
         """Stops without waiting, so pending appends become unknown. Call `wait_for_commit` first."""
@@ -374,6 +389,8 @@ class Writer:
         end_sequence = self._next_sequence + len(append.payloads)
         # CPython runs a signal handler only at a call or a loop. None precedes the end of `put`, so that an exception
         # such as KeyboardInterrupt leaves no append that is accepted but never sent.
+        if self._stop_cause is not None:  # A signal handler has closed the writer.
+            raise errors.AppendRejectedError(self._stop_cause)
         if append in self._waiting:
             del self._waiting[append]
         append.sequence = self._next_sequence

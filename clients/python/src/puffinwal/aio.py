@@ -191,8 +191,7 @@ class Writer:
         await wrap_future(self._writer._start_raise_timestamp(min_timestamp_millis))
 
     async def delete_log(self) -> None:
-        async with self:
-            await wrap_future(self._writer._start_delete())
+        await wrap_future(self._writer._start_delete())
 
     def close(self) -> None:
         self._writer.close()
