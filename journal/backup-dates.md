@@ -17,6 +17,8 @@ Three finds showed that a stored date was not that of its event. A cursor took a
 
 If the deleted creation has records after the time and the next one has records before it, the restore applies the deletion early. It does not if the deleted records prove that the deletion came later: the next creation is then an import.
 
+Seed 1276 of the simulation found a fault in my first version: retention dropped a deletion's version, but kept its records for a new consumer without a sample. The search then ended at a deleted record from the future. Those records now expire with their deletion (`ExpiredDeletionTest`).
+
 A live log with future timestamps is restored from its truncation point without those records, or up to them if a consumer holds them.
 
 Other changes that 0.4.0 dated in the future cannot be dated again, because no upload has an upper bound of its own time. The restore names each log with a change more than 10 minutes after its upload's watermark.

@@ -83,9 +83,13 @@ final class RunMerger {
         List<LogVersion> versions = listVersions(log.getKey());
         long startSequence = 0;
         if (id.isBase()) {
+          long deletedSequence = findDeletedSequence(versions, uploads.getLast().watermarkMillis());
           versions = removeExpiredVersions(versions, uploads.getLast().watermarkMillis());
           startSequence =
-              findNeededSequence(log.getKey(), versions.getFirst(), uploads.getLast().consumers());
+              Math.max(
+                  deletedSequence,
+                  findNeededSequence(
+                      log.getKey(), versions.getFirst(), uploads.getLast().consumers()));
         }
         for (RunScanner input : inputs) {
           copyRecords(input, log.getKey(), startSequence, writer);
@@ -112,6 +116,18 @@ final class RunMerger {
       List<LogVersion> versions, long timeMillis) {
     long pastCount = versions.stream().filter(old -> old.timeMillis() <= timeMillis).count();
     return versions.subList((int) Math.max(0, pastCount - 1), versions.size());
+  }
+
+  /**
+   * Returns the end of the log's last deletion up to {@code timeMillis}. Its records must expire
+   * with it, because only that version shows where the timestamps may descend.
+   */
+  private static long findDeletedSequence(List<LogVersion> versions, long timeMillis) {
+    return versions.stream()
+        .filter(version -> version.isDeleted() && version.timeMillis() <= timeMillis)
+        .mapToLong(LogVersion::truncationPoint)
+        .max()
+        .orElse(0);
   }
 
   /** Returns the first record that {@code version} has not truncated, or that a consumer holds. */
