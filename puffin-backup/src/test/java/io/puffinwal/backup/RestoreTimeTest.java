@@ -86,6 +86,32 @@ class RestoreTimeTest extends ShardFixture {
         .containsExactly(tuple(true, 2L));
   }
 
+  /** A group saves the snapshot at 18 s with the cluster's time, and then truncates. */
+  @Test
+  void logWithFutureTimestampsReachesItsSnapshotAfterTheTruncation() throws Exception {
+    uploadSnapshottedFutureRecords();
+
+    assertThat(describeLog(25_000)).isEqualTo("[2,2)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restore omits records that are dated after its time, whenever they were appended",
+      withExceptions = AssertionError.class)
+  void logWithFutureTimestampsReachesItsSnapshotBeforeTheTruncation() throws Exception {
+    uploadSnapshottedFutureRecords();
+
+    assertThat(describeLog(19_000)).endsWith(",2)");
+  }
+
+  private void uploadSnapshottedFutureRecords() throws Exception {
+    uploadAt(
+        10_000,
+        createChange(Kind.CREATED, 1, 0, 0, 10_000),
+        createPage(1, 0, FUTURE_MILLIS, FUTURE_MILLIS));
+    uploadAt(30_000, createChange(Kind.TRUNCATED, 1, 2, 2, 20_000));
+  }
+
   /** Release 0.4.0 gave the deletion the timestamp of the log's last record. */
   @Test
   void deletionThatIsDatedInTheFutureIsReportedAndHidesNoRecord() throws Exception {

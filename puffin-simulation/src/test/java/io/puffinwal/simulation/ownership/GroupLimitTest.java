@@ -3,9 +3,11 @@ package io.puffinwal.simulation.ownership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.ownership.internal.io.Chunk;
+import io.puffinwal.ownership.internal.io.Message;
 import io.puffinwal.server.quota.Quota;
+import io.puffinwal.server.replica.ReplicaLimit;
 import io.puffinwal.server.usage.RetentionLimits;
-import io.puffinwal.simulation.ownership.CheckedState.StateMethod;
 import io.puffinwal.storage.StoreSettings;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever limit refuses a group's log, its election, snapshot and truncation still happen. */
 @Tag("slow")
@@ -38,6 +41,21 @@ class GroupLimitTest {
 
     LogWriter writer = simulation.waitForValue(simulation.client.openWriter(ONE_LOG.getFirst()));
     assertThat(writer.countClosedSegments(writer.getStartSequence())).isBetween(1, 4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An entry lists up to 512 epochs with records, which no truncation removes",
+      withExceptions = AssertionError.class)
+  void entryOfATruncatedLogStaysSmallAfterManyTakeovers() {
+    for (int count = 0; count < 400; count++) {
+      LogWriter writer = simulation.waitForValue(simulation.client.openWriter("quiet"));
+      simulation.waitForValue(writer.appendRecord(new byte[8]).thenCompose(writer::truncateLog));
+      writer.close();
+    }
+
+    assertThat(simulation.cluster.listNodes().getFirst().getStore().listLogs())
+        .allMatch(log -> log.getState().entry().length <= 2 * ReplicaLimit.HEAP_BYTES_PER_REPLICA);
   }
 
   @Test
@@ -88,48 +106,33 @@ class GroupLimitTest {
   }
 
   @Test
-  void snapshotsContinueAtTheirLimitAfterKillsDuringSaves() {
+  void snapshotsContinueAtTheirLimitAfterInterruptedSaves() {
     simulation.snapshotPaddingBytes = 2 << 20;
     simulation.workload.payloadBytes = 600_000;
     simulation.cluster.setRetentionLimits(new RetentionLimits(Map.of("_snapshots/", 9L << 19), 0));
-    SimulatedMember member = startMember(ONE_LOG);
-    for (int killCount = 0; killCount < 6; killCount++) {
-      SimulatedMember victim = member;
-      long delayNanos = Duration.ofMillis(12 + 4 * killCount).toNanos();
-      victim.isFailing =
-          (callback, _) -> {
-            if (callback == StateMethod.WRITE_SNAPSHOT) {
-              simulation.scheduler.schedule(delayNanos, victim::kill);
-            }
-            return false;
-          };
-      while (victim.process.isAlive()) {
-        for (String logName : victim.listServedLogs()) {
-          var _ = simulation.workload.sendRequest(victim, logName, true);
-        }
-        simulation.runMillis(200);
+    startMember(ONE_LOG);
+    appendAndWaitForTruncation();
+    var interrupted = new Message(1000, new byte[simulation.snapshotPaddingBytes]);
+    for (int saveCount = 0; saveCount < 2; saveCount++) {
+      LogWriter writer =
+          simulation.waitForValue(simulation.client.openWriter("_snapshots/ledger/ledger/0"));
+      for (int index = 0; index < 7; index++) {
+        var _ = writer.appendRecord(Chunk.encodeRecord(interrupted, index));
       }
-      member = simulation.restartMember(victim);
+      simulation.runMillis(1000);
+      writer.close();
     }
 
-    for (int count = 0; count < 10; count++) {
-      simulation.appendToLogs(ONE_LOG, TIMEOUT);
-    }
-    long endSequence = simulation.getRange("ledger/0").endSequenceExclusive();
-    for (int count = 0; count < 10; count++) {
-      simulation.appendToLogs(ONE_LOG, TIMEOUT);
-    }
-    simulation.runMillis(20_000);
-
-    assertThat(simulation.getRange("ledger/0").startSequenceInclusive()).isGreaterThan(endSequence);
+    appendAndWaitForTruncation();
   }
 
   @Test
   void refusedSavesDoNotBlockTheSnapshotsOfOtherLogs() {
     simulation.snapshotPaddingBytes = 1 << 20;
-    simulation.cluster.setRetentionLimits(
-        new RetentionLimits(
-            Map.of(), 0, List.of(new Quota("_snapshots/ledger/ledger/1", 0, 1, 0))));
+    String refusedPrefix = "_snapshots/ledger/ledger/1";
+    setQuota(refusedPrefix);
+    LogWriter filler = simulation.waitForValue(simulation.client.openWriter(refusedPrefix + "x"));
+    appendUntilRefused(filler);
     simulation.startGroup(1, LOG_NAMES);
     simulation.workload.payloadBytes = 2000;
     simulation.appendToLogs(LOG_NAMES.subList(10, 16), TIMEOUT);
@@ -138,7 +141,8 @@ class GroupLimitTest {
     simulation.appendToLogs(ONE_LOG, TIMEOUT);
     simulation.runMillis(30_000);
 
-    assertThat(simulation.getRange("ledger/10").startSequenceInclusive()).isZero();
+    assertThat(LOG_NAMES.subList(10, 16))
+        .allMatch(logName -> simulation.getRange(logName).startSequenceInclusive() == 0);
     assertThat(simulation.getRange("ledger/0").startSequenceInclusive()).isPositive();
   }
 
@@ -183,14 +187,7 @@ class GroupLimitTest {
         new GroupSimulation(
             1, 1, 4, settings -> settings.withStore(StoreSettings.createDefault(64 << 20)));
     List<SimulatedMember> members = simulation.startGroup(2, LOG_NAMES);
-    LogWriter writer = simulation.waitForValue(simulation.client.openWriter("_snapshots/other/0"));
-    for (int refusedMillis = 0; refusedMillis < 5000; simulation.runMillis(20)) {
-      if (writer.isStorageFull()) {
-        refusedMillis += 20;
-      } else {
-        writer.appendRecord(new byte[100_000], 0, 100_000, (_, _) -> {});
-      }
-    }
+    appendUntilRefused(simulation.waitForValue(simulation.client.openWriter("_snapshots/other/0")));
 
     members.getFirst().kill();
 
@@ -201,6 +198,26 @@ class GroupLimitTest {
   private SimulatedMember startMember(List<String> logNames) {
     simulation.configuration = builder -> builder.setSnapshotIntervalBytes(2 << 20);
     return simulation.startGroup(1, logNames).getFirst();
+  }
+
+  private void appendAndWaitForTruncation() {
+    long startSequence = simulation.getRange("ledger/0").startSequenceInclusive();
+    for (int count = 0; count < 4; count++) {
+      simulation.appendToLogs(ONE_LOG, TIMEOUT);
+    }
+    simulation.runMillis(20_000);
+    assertThat(simulation.getRange("ledger/0").startSequenceInclusive())
+        .isGreaterThan(startSequence);
+  }
+
+  private void appendUntilRefused(LogWriter writer) {
+    for (int refusedMillis = 0; refusedMillis < 5000; simulation.runMillis(20)) {
+      if (writer.isStorageFull()) {
+        refusedMillis += 20;
+      } else {
+        writer.appendRecord(new byte[100_000], 0, 100_000, (_, _) -> {});
+      }
+    }
   }
 
   private void setQuota(String logPrefix) {
