@@ -1,6 +1,7 @@
 package io.puffinwal.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.backup.compact.Compactor;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Instances on a real cluster. */
 @Tag("slow")
@@ -130,6 +132,19 @@ class BackupInstanceTest {
     assertThat(failing.getMetrics().shardCount()).isEqualTo(EventConsumer.SLOT_COUNT / 2);
     assertThat(readSequences("ledger/0")).containsExactly(0L, 1L);
     assertThat(Backup.open(store).verifyObjects(List.of(), null, _ -> {}).problems()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-401: a digest does not show whether its log has the backup's prefix",
+      withExceptions = AssertionError.class)
+  void storeLacksTheSnapshotsOfAnotherPrefixsLogWithALongName() throws Exception {
+    String digestLog = "_snapshots/g/" + LogSelection.computeDigest("other/" + "x".repeat(245));
+    appendRecords(digestLog, 1);
+    startInstance("ledger/", null);
+    waitForWatermark();
+
+    assertThatExceptionOfType(BackupException.class).isThrownBy(() -> readSequences(digestLog));
   }
 
   @Test
