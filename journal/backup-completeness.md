@@ -23,6 +23,7 @@ A deleted log keeps its cursors. The choice therefore also closes a documented l
 A cursor proves a loss only in a chain that was read after it, because another instance may have uploaded meanwhile.
 
 `RandomBackupTest` now deletes an object or a shard, or rolls the store back, with and without receipts. It fails with the uploader of 0.4.0.
+Its seed 1949 found a further fault of 0.4.0: if a merged run was missing but its uploads existed, a later merged run made the searches treat those uploads as if they listed every log. That order is now a gap.
 
 ## Costs
 

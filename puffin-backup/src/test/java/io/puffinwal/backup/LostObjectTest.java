@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.puffinwal.backup.compact.Compactor;
 import io.puffinwal.backup.compact.Compactor.Expiry;
 import io.puffinwal.backup.format.RunId;
 import io.puffinwal.backup.read.BrokenChainException;
@@ -19,6 +20,7 @@ import io.puffinwal.restore.SourceLog;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +73,23 @@ class LostObjectTest extends ShardFixture {
     assertThatThrownBy(() -> compactor.runStep(Expiry.NEVER))
         .isInstanceOf(BrokenChainException.class);
     assertThat(store.listObjects(shard.getRunDirectory(), "")).isEmpty();
+  }
+
+  @Test
+  void lostRunBeforeAnotherIsAGapAlthoughItsUploadsExist() throws Exception {
+    uploadRecords(uploader, 0, LONG_RUN_LENGTH + 2 * SHORT_RUN_LENGTH);
+    Map<String, byte[]> uploads = Map.copyOf(store.objects);
+    var shortRunCompactor = new Compactor(shard, new Compactor.Limits(1, 0));
+    while (shortRunCompactor.runStep(Expiry.NEVER)) {
+      assertThat(verifyShard().problems()).isEmpty();
+    }
+    String key = shard.getKey(new RunId(4, 7));
+
+    store.objects.putAll(uploads);
+    store.objects.remove(key);
+
+    assertThatThrownBy(() -> planRestore(null))
+        .hasMessageContainingAll(key, "--until " + getWatermark(7));
   }
 
   @Test

@@ -56,7 +56,9 @@ public record Catalog(
       for (RunId id : ids) {
         if (id.lastNumber() < nextNumber) {
           replacedRuns.add(id);
-        } else if (id.firstNumber() == nextNumber || id.isBase()) {
+        } else if (laterRuns.isEmpty()
+            && (id.firstNumber() == nextNumber || id.isBase())
+            && !skipsMergedRun(runs, id)) {
           runs.add(id);
           nextNumber = id.lastNumber() + 1;
         } else {
@@ -67,7 +69,10 @@ public record Catalog(
       // A listing can also miss a new upload and show its successor, but not twice.
       if (!hasGap || nextNumber == previousGapNumber) {
         return new Catalog(
-            runs, replacedRuns, hasGap ? getUploadKey(shard, nextNumber) : null, laterRuns);
+            runs,
+            replacedRuns,
+            hasGap ? findMissingKey(shard, nextNumber, laterRuns.getFirst()) : null,
+            laterRuns);
       }
       previousGapNumber = nextNumber;
     }
@@ -119,6 +124,21 @@ public record Catalog(
   boolean replacesRunOf(Catalog earlier) {
     return getUploadCount() >= earlier.getUploadCount()
         && !Set.copyOf(runs).containsAll(earlier.runs);
+  }
+
+  /**
+   * Runs are merged in order, and searches rely on that. The inputs of a lost run cannot replace
+   * it.
+   */
+  private static boolean skipsMergedRun(List<RunId> runs, RunId next) {
+    return !next.isUpload() && !runs.isEmpty() && runs.getLast().isUpload();
+  }
+
+  /** Returns the key of the upload {@code nextNumber}, or else of the run before {@code later}. */
+  private static String findMissingKey(Shard shard, long nextNumber, RunId later) {
+    return later.firstNumber() > nextNumber
+        ? getUploadKey(shard, nextNumber)
+        : shard.getKey(new RunId(nextNumber - shard.timeline().shortRunLength(), nextNumber - 1));
   }
 
   private static String getUploadKey(Shard shard, long number) {
