@@ -151,7 +151,9 @@ public final class AvailabilityChecker {
     return !isSingleFault
         && cluster.getState().partitions().stream()
             .anyMatch(
-                membership -> !new SourceRule(membership, downNodeIds).hasSufficientAnswers());
+                membership ->
+                    !new SourceRule(membership, cluster.getState().nodes(), downNodeIds)
+                        .hasSufficientAnswers());
   }
 
   private boolean hasHealthyMajority(Set<String> downNodeIds) {

@@ -3,9 +3,12 @@ package io.puffinwal.simulation;
 import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -16,7 +19,7 @@ import java.util.stream.Stream;
  * The sufficient answers of docs/internals/protocol.md, by enumeration of quorums. It shares no
  * logic with {@link Membership}, so a rule that waits too often does not excuse itself.
  */
-record SourceRule(Membership membership, Set<String> downNodeIds) {
+record SourceRule(Membership membership, Map<String, NodeInfo> nodes, Set<String> downNodeIds) {
   boolean hasSufficientAnswers() {
     long voterCount =
         membership.members().stream()
@@ -25,11 +28,22 @@ record SourceRule(Membership membership, Set<String> downNodeIds) {
     return voterCount >= getQuorumSize() || (coversQuorums(List.of()) && hasWitnesses());
   }
 
+  private boolean hasCompleteMajorityOfZones() {
+    return nodes.values().stream().collect(Collectors.groupingBy(NodeInfo::zone)).values().stream()
+            .filter(
+                zone ->
+                    zone.stream()
+                        .allMatch(node -> !downNodeIds.contains(node.id()) || node.isGivenUp()))
+            .count()
+        >= getQuorumSize();
+  }
+
   /** Checks every quorum that starts with {@code prefix}, whose entries are in zone order. */
   private boolean coversQuorums(List<CommitSet.Entry> prefix) {
     if (prefix.size() == getQuorumSize()) {
       return prefix.stream().allMatch(this::countsAsAnswered)
-          && !prefix.stream().allMatch(this::isLost);
+          && !prefix.stream().allMatch(this::isLost)
+          && hasCompleteMajorityOfZones();
     }
     // A continuous node that answers covers every quorum that includes it.
     return membership.commitSet().entries().stream()
@@ -80,7 +94,9 @@ record SourceRule(Membership membership, Set<String> downNodeIds) {
 
   private boolean countsAsAnswered(CommitSet.Entry entry) {
     return !downNodeIds.contains(entry.nodeId())
-        || (isLost(entry) && membership.members().get(entry.zoneIndex()).isGivenUp())
+        || (isLost(entry)
+            && membership.members().get(entry.zoneIndex()).isGivenUp()
+            && Objects.requireNonNull(nodes.get(entry.nodeId())).isGivenUp())
         || entry.isLost();
   }
 

@@ -117,11 +117,17 @@ public record CommitSet(List<Entry> entries, long installedMask, List<Long> pend
    * or lost as a whole. A quorum is one entry from each of {@code quorumSize} zones.
    */
   long findUncoveredEntries(long answeredMask, long lostMask, int quorumSize) {
-    long doubtfulMask = getFullMask() & ~(answeredMask & selectEntries(Entry::isContinuous));
-    if (countZones(doubtfulMask) >= quorumSize && (doubtfulMask & ~answeredMask) != 0) {
+    long doubtfulMask = findDoubtfulEntries(answeredMask, quorumSize);
+    if ((doubtfulMask & ~answeredMask) != 0) {
       return doubtfulMask;
     }
     return countZones(lostMask) >= quorumSize ? lostMask : 0;
+  }
+
+  /** Returns the entries of the quorums in which no continuous node has answered. */
+  long findDoubtfulEntries(long answeredMask, int quorumSize) {
+    long doubtfulMask = getFullMask() & ~(answeredMask & selectEntries(Entry::isContinuous));
+    return countZones(doubtfulMask) >= quorumSize ? doubtfulMask : 0;
   }
 
   /**

@@ -17,7 +17,7 @@ public record Member(String nodeId, long memberId, State state, String targetNod
     REMOVED,
     /**
      * The zone is vacant and the last voter has lost its protocol state (R20). No join waits for
-     * its node.
+     * its node while that is {@link NodeInfo#isGivenUp given up}.
      */
     LOST,
     /** The zone is vacant, and the last voter has restarted on a disk of unknown age (R21). */
@@ -42,7 +42,7 @@ public record Member(String nodeId, long memberId, State state, String targetNod
     return state == State.LOST || state == State.LOST_AND_RESTARTED;
   }
 
-  /** Returns true if the member is lost, and counts as having answered a join. */
+  /** Returns true if the member is lost, and no later start is recorded. See {@link JoinRule}. */
   public boolean isGivenUp() {
     return state == State.LOST;
   }

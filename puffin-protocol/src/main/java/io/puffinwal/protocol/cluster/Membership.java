@@ -153,7 +153,8 @@ public record Membership(
 
   /**
    * R21: returns true if the nodes that pass {@code hasAnswered} together know everything that has
-   * reached a quorum, and no other history can complete a join or barrier without one of them.
+   * reached a quorum, and no other history can complete a join or barrier without one of them. A
+   * join needs the further answers of {@link JoinRule}.
    */
   public boolean hasSufficientSources(Predicate<String> hasAnswered) {
     return findUncoveredEntries(hasAnswered, true) == 0;
@@ -166,9 +167,23 @@ public record Membership(
 
   /** Returns the nodes of all quorums and sets that fail {@link #hasSufficientSources}. */
   public List<String> listUncoveredNodes(Predicate<String> hasAnswered) {
-    return commitSet.listEntries(findUncoveredEntries(hasAnswered, true)).stream()
-        .map(CommitSet.Entry::nodeId)
-        .toList();
+    return listNodeIds(findUncoveredEntries(hasAnswered, true));
+  }
+
+  /**
+   * Returns the nodes of the quorums in which no continuous node has answered, or none if a quorum
+   * of voters has answered.
+   */
+  List<String> listNodesWithoutContinuousSource(Predicate<String> hasAnswered) {
+    long answeredMask = selectAnsweredEntries(hasAnswered);
+    return includesQuorumOfVoters(answeredMask)
+        ? List.of()
+        : listNodeIds(commitSet.findDoubtfulEntries(answeredMask, getQuorumSize()));
+  }
+
+  /** Returns true if the node is in the commit set, and no join waits for it (R20). */
+  boolean countsAsAnswered(String nodeId) {
+    return commitSet.selectEntries(entry -> entry.nodeId().equals(nodeId) && isExempt(entry)) != 0;
   }
 
   /** R22: returns true if a whole quorum of the commit set is lost, so no join can succeed. */
@@ -181,7 +196,7 @@ public record Membership(
     return members.stream().anyMatch(member -> member.isLost() && member.nodeId().equals(nodeId));
   }
 
-  /** Like {@link #isLostMember}, but only if no join waits for the node. */
+  /** Like {@link #isLostMember}, but only if the membership records no start since the loss. */
   public boolean isGivenUpMember(String nodeId) {
     return members.stream()
         .anyMatch(member -> member.isGivenUp() && member.nodeId().equals(nodeId));
@@ -470,16 +485,32 @@ public record Membership(
    * zones is faulty, so one node of a quorum is current.
    */
   private long findUncoveredEntries(Predicate<String> hasAnswered, boolean needsWitnesses) {
-    // A replaced node answers with no replica, and a lost one could do that from an empty disk.
-    long answeredMask =
-        commitSet.selectEntries(
-            entry -> entry.isLost() || isGivenUp(entry) || hasAnswered.test(entry.nodeId()));
-    if (Long.bitCount(answeredMask & commitSet.selectEntries(this::isVoter)) >= getQuorumSize()) {
+    long answeredMask = selectAnsweredEntries(hasAnswered);
+    if (includesQuorumOfVoters(answeredMask)) {
       return 0;
     }
     long lostMask = commitSet.selectEntries(this::hasLostState);
     return commitSet.findUncoveredEntries(answeredMask, lostMask, getQuorumSize())
         | (needsWitnesses ? commitSet.findUnwitnessedEntries(answeredMask, getQuorumSize()) : 0);
+  }
+
+  private long selectAnsweredEntries(Predicate<String> hasAnswered) {
+    return commitSet.selectEntries(entry -> isExempt(entry) || hasAnswered.test(entry.nodeId()));
+  }
+
+  /** A replaced node answers with no replica, and a lost one could do that from an empty disk. */
+  private boolean isExempt(CommitSet.Entry entry) {
+    return entry.isLost() || isGivenUp(entry);
+  }
+
+  private boolean includesQuorumOfVoters(long entryMask) {
+    return Long.bitCount(entryMask & commitSet.selectEntries(this::isVoter)) >= getQuorumSize();
+  }
+
+  private List<String> listNodeIds(long entryMask) {
+    return entryMask == 0
+        ? List.of()
+        : commitSet.listEntries(entryMask).stream().map(CommitSet.Entry::nodeId).toList();
   }
 
   private boolean hasLostState(CommitSet.Entry entry) {

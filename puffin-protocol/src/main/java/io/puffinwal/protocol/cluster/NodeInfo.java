@@ -73,6 +73,14 @@ public record NodeInfo(
     return withIncarnation(newIncarnation).withAddress(newAddress);
   }
 
+  /**
+   * Returns true from {@code trust-disks}, or from the node's registration in a running cluster,
+   * until its next start. No process of the node uses a state in which this is true.
+   */
+  public boolean isGivenUp() {
+    return minDiskIncarnation > incarnation;
+  }
+
   public NodeInfo raiseMinDiskIncarnation(long newMinimum) {
     return withMinDiskIncarnation(Math.max(minDiskIncarnation, newMinimum));
   }

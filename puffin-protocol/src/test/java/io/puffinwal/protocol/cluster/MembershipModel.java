@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,14 +20,34 @@ import org.jspecify.annotations.Nullable;
  * operations that reach a quorum, one has seen the other.
  */
 final class MembershipModel {
+  /** Decides whether the answers to a join or barrier are sufficient. */
+  interface Rule {
+    boolean hasSufficientAnswers(
+        Membership membership, Map<String, NodeInfo> nodes, Predicate<String> hasAnswered);
+  }
+
+  static final Rule JOIN_RULE =
+      (membership, nodes, hasAnswered) ->
+          new JoinRule(membership, nodes).hasSufficientAnswers(hasAnswered);
+
   /** A cluster state. States form a tree, so they are compared by identity. */
   private static final class State {
     final @Nullable State parent;
     final Membership membership;
 
-    State(@Nullable State parent, Membership membership) {
+    /** Joins treat a given-up node like one that is not registered yet. */
+    final Map<String, NodeInfo> nodes;
+
+    State(@Nullable State parent, Membership membership, Map<String, NodeInfo> nodes) {
       this.parent = parent;
       this.membership = membership;
+      this.nodes = nodes;
+    }
+
+    State findGenerationOrigin() {
+      return parent != null && parent.membership.generation() == membership.generation()
+          ? parent.findGenerationOrigin()
+          : this;
     }
 
     boolean descendsFrom(State other) {
@@ -110,6 +131,13 @@ final class MembershipModel {
 
   private int faultMoveCount;
   private boolean movesFaults;
+  private Rule rule = JOIN_RULE;
+  private boolean isLevel5;
+
+  /** The nodes that are given up in some state, to which the metadata store may return. */
+  private final Set<Node> givenUpNodes = new HashSet<>();
+
+  private boolean exceedsFaultModel;
 
   MembershipModel(long seed, int zoneCount, int nodesPerZone) {
     random = new SplittableRandom(seed).split();
@@ -120,12 +148,53 @@ final class MembershipModel {
         IntStream.range(0, zoneCount)
             .mapToObj(zone -> new Member(zone + ".0", 1, Member.State.VOTER, zone + ".0"))
             .toList();
-    latest = new State(null, new Membership(1, members, List.of()));
+    Map<String, NodeInfo> nodeInfos = new TreeMap<>();
+    latest = new State(null, new Membership(1, members, List.of()), nodeInfos);
     states.add(latest);
     for (int index = 0; index < zoneCount * nodesPerZone; index++) {
       int zoneIndex = index % zoneCount;
       nodes.add(new Node(zoneIndex + "." + index / zoneCount, zoneIndex, new Disk(latest, 0)));
+      nodeInfos.put(nodes.get(index).id, createNodeInfo(nodes.get(index), /* isGivenUp= */ false));
     }
+  }
+
+  MembershipModel setRule(Rule newRule) {
+    rule = newRule;
+    return this;
+  }
+
+  /** No membership records the start of a lost member, and no entry is lost. */
+  MembershipModel useLevel5() {
+    isLevel5 = true;
+    return this;
+  }
+
+  /** Every node that is not a member is registered only by its next start. */
+  MembershipModel registerSparesLate() {
+    Map<String, NodeInfo> nodeInfos = latest.nodes;
+    for (Node spare : nodes.subList(zoneCount, nodes.size())) {
+      spare.isRunning = false;
+      givenUpNodes.add(spare);
+      nodeInfos.put(spare.id, createNodeInfo(spare, /* isGivenUp= */ true));
+    }
+    return this;
+  }
+
+  /** Permits the faults that {@link #moveFaultsIfHealthy} excludes. */
+  MembershipModel exceedFaultModel() {
+    exceedsFaultModel = true;
+    return this;
+  }
+
+  private static NodeInfo createNodeInfo(Node node, boolean isGivenUp) {
+    return new NodeInfo(
+            node.id,
+            "zone" + node.zoneIndex,
+            "",
+            1,
+            NodeInfo.Mode.ACTIVE,
+            NodeInfo.Condition.HEALTHY)
+        .raiseMinDiskIncarnation(isGivenUp ? 2 : 0);
   }
 
   boolean isViolated() {
@@ -159,7 +228,8 @@ final class MembershipModel {
     lost.isDiskEmpty = true;
     lost.isRunning = false;
     // An operator gives the node up while it is down.
-    writeState(latest, latest.membership.markLost(0));
+    givenUpNodes.add(lost);
+    writeState(latest, latest.membership.markLost(0), lost, /* isGivenUp= */ true);
     Node substitute = nodes.get(zoneCount);
     Map<String, Integer> target = new TreeMap<>();
     nodes.subList(0, zoneCount + 1).forEach(node -> target.put(node.id, node.zoneIndex));
@@ -199,10 +269,50 @@ final class MembershipModel {
     startJoin(lost);
     Node replaced = nodes.get(zoneCount - 1);
     reachableNodes = nodes.stream().filter(node -> node != replaced).toList();
-    startJoin(nodes.get(2 * zoneCount - 1));
+    startSubstitute(nodes.get(2 * zoneCount - 1));
     movesFaults = true;
     moveFaultsIfHealthy();
     return this;
+  }
+
+  /**
+   * Voters fail one after the other, are replaced and stay down, and the faulty zones may change
+   * whenever health succeeds. The metadata store and the faulty disks then return to an earlier
+   * time, and mainly the replaced nodes are reachable.
+   */
+  MembershipModel replaceVotersAndRestore() {
+    movesFaults = true;
+    List<Node> replacedNodes = new ArrayList<>();
+    for (int count = random.nextInt(1, zoneCount + 1); count > 0; count--) {
+      startOperation();
+      int zoneIndex = random.nextInt(zoneCount);
+      List<Node> zoneNodes =
+          reachableNodes.stream().filter(node -> node.zoneIndex == zoneIndex).toList();
+      if (zoneNodes.size() > 1) {
+        Node replaced = zoneNodes.get(0);
+        replacedNodes.add(replaced);
+        reachableNodes = nodes.stream().filter(node -> !replacedNodes.contains(node)).toList();
+        if (isFaulty(replaced)) {
+          rollBackDisk(replaced, 0);
+        }
+        startSubstitute(zoneNodes.get(1));
+        moveFaultsIfHealthy();
+      }
+    }
+    startOperation();
+    nodes.stream().filter(this::isFaulty).forEach(node -> rollBackDisk(node, 0));
+    latest = drawPercent(50) ? states.get(0) : pickElement(states);
+    reachableNodes =
+        nodes.stream().filter(node -> nodes.indexOf(node) < zoneCount || drawPercent(30)).toList();
+    runSteps();
+    return this;
+  }
+
+  private void startSubstitute(Node substitute) {
+    if (!substitute.isRunning) {
+      startNode(substitute);
+    }
+    startJoin(substitute);
   }
 
   /** Returns how often health has succeeded and the faulty zones were drawn again. */
@@ -211,12 +321,15 @@ final class MembershipModel {
   }
 
   /**
-   * Health requires a voter in every zone, each at the latest state. A disk stays faulty until its
-   * node has started on it, which excludes KI-343.
+   * Health requires a voter in every zone, each at the latest state. The fault model has one
+   * exception: a disk stays faulty until its node has started on it, if a restore can return to a
+   * state in which one of those voters is given up or not registered.
    */
   private void moveFaultsIfHealthy() {
     if (movesFaults
-        && nodes.stream().noneMatch(node -> node.isDiskRolledBack)
+        && (exceedsFaultModel
+            || nodes.stream().noneMatch(node -> node.isDiskRolledBack)
+            || givenUpNodes.stream().noneMatch(node -> isVoter(latest.membership, node)))
         && latest.membership.countVoters() == zoneCount
         && nodes.stream()
             .filter(node -> isVoter(latest.membership, node))
@@ -241,27 +354,36 @@ final class MembershipModel {
               .toList();
       if (!reachableNodes.isEmpty()) {
         injectFaults();
-        for (int stepCount = random.nextInt(8 * zoneCount); stepCount >= 0; stepCount--) {
-          runStep();
-        }
+        runSteps();
         moveFaultsIfHealthy();
       }
     }
     return this;
   }
 
+  private void runSteps() {
+    for (int stepCount = random.nextInt(8 * zoneCount); stepCount >= 0; stepCount--) {
+      runStep();
+    }
+  }
+
+  private boolean isFaulty(Node node) {
+    return Math.floorMod(node.zoneIndex - firstFaultyZone, zoneCount) < zoneCount / 2;
+  }
+
+  private void rollBackDisk(Node node, int snapshotIndex) {
+    node.isDiskEmpty |= drawPercent(10);
+    node.disk = node.snapshots.get(node.isDiskEmpty ? 0 : snapshotIndex);
+    node.isRunning = false;
+    node.isDiskRolledBack = true;
+  }
+
   private void injectFaults() {
     boolean isRollback = drawPercent(35);
     int age = random.nextInt(1 << random.nextInt(5));
     for (Node node : nodes) {
-      if (isRollback
-          && Math.floorMod(node.zoneIndex - firstFaultyZone, zoneCount) < zoneCount / 2
-          && drawPercent(70)) {
-        node.isDiskEmpty |= drawPercent(10);
-        node.disk =
-            node.snapshots.get(node.isDiskEmpty ? 0 : Math.max(0, node.snapshots.size() - 1 - age));
-        node.isRunning = false;
-        node.isDiskRolledBack = true;
+      if (isRollback && isFaulty(node) && drawPercent(70)) {
+        rollBackDisk(node, Math.max(0, node.snapshots.size() - 1 - age));
       }
       node.isRunning &= !drawPercent(3);
     }
@@ -308,12 +430,13 @@ final class MembershipModel {
 
   private void startNode(Node node) {
     if (latest.descendsFrom(node.disk.state)) {
+      Membership restarted =
+          latest.membership.restartNode(node.zoneIndex, node.id, node.isDiskEmpty);
       writeState(
           latest,
-          latest
-              .membership
-              .restartNode(node.zoneIndex, node.id, node.isDiskEmpty)
-              .requireAnswer(node.zoneIndex, node.id));
+          isLevel5 ? restarted : restarted.requireAnswer(node.zoneIndex, node.id),
+          node,
+          /* isGivenUp= */ false);
       node.incarnation++;
       node.isRunning = true;
       node.isDiskEmpty = false;
@@ -374,8 +497,8 @@ final class MembershipModel {
     reachableNodes.stream().filter(node -> node.isRunning).forEach(node -> askedIds.add(node.id));
     for (int attempt = 0; attempt < 2 * nodes.size(); attempt++) {
       String omittedId = pickElement(reachableNodes).id;
-      if (state.membership.hasSufficientSources(
-          id -> id.equals(reader.id) || (askedIds.contains(id) && !id.equals(omittedId)))) {
+      if (hasSufficientAnswers(
+          state, id -> id.equals(reader.id) || (askedIds.contains(id) && !id.equals(omittedId)))) {
         askedIds.remove(omittedId);
       }
     }
@@ -389,11 +512,16 @@ final class MembershipModel {
       if (source == reader || askedIds.contains(source.id)) {
         scheduleEvent(
             () -> {
-              if (!state.membership.hasSufficientSources(answeredIds::contains)
-                  && answersAt(source, state)) {
+              // A zone witness may hold any descendant, and passes no state.
+              boolean isSource =
+                  source == reader || state.membership.commitSet().containsNode(source.id);
+              if (!hasSufficientAnswers(state, answeredIds::contains)
+                  && (isSource
+                      ? answersAt(source, state)
+                      : source.storeState(state.findGenerationOrigin()))) {
                 answeredIds.add(source.id);
-                mergedBits[0] |= source.getSourceBits();
-                if (state.membership.hasSufficientSources(answeredIds::contains)) {
+                mergedBits[0] |= isSource ? source.getSourceBits() : 0;
+                if (hasSufficientAnswers(state, answeredIds::contains)) {
                   lostEntryReadCount +=
                       state
                               .membership
@@ -407,6 +535,10 @@ final class MembershipModel {
             });
       }
     }
+  }
+
+  private boolean hasSufficientAnswers(State state, Predicate<String> hasAnswered) {
+    return rule.hasSufficientAnswers(state.membership, state.nodes, hasAnswered);
   }
 
   private static boolean answersAt(Node node, State state) {
@@ -433,7 +565,8 @@ final class MembershipModel {
             writeState(base, base.membership.completeBarrier(node.zoneIndex));
             return;
           }
-          State joined = writeState(base, base.membership.completeJoin(node.zoneIndex));
+          Membership result = base.membership.completeJoin(node.zoneIndex);
+          State joined = writeState(base, isLevel5 ? result.clearLostEntries() : result);
           standbyJoinCount +=
               joined.membership.commitSet().countInstalledZones() == zoneCount / 2 + 1
                       && !base.membership.members().get(node.zoneIndex).nodeId().equals(node.id)
@@ -523,7 +656,17 @@ final class MembershipModel {
   }
 
   private State writeState(State parent, Membership membership) {
-    latest = new State(parent, membership);
+    return addState(new State(parent, membership, parent.nodes));
+  }
+
+  private void writeState(State parent, Membership membership, Node node, boolean isGivenUp) {
+    Map<String, NodeInfo> nodeInfos = new TreeMap<>(parent.nodes);
+    nodeInfos.put(node.id, createNodeInfo(node, isGivenUp));
+    addState(new State(parent, membership, nodeInfos));
+  }
+
+  private State addState(State state) {
+    latest = state;
     states.add(latest);
     return latest;
   }

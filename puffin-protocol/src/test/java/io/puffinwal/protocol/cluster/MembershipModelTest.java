@@ -2,7 +2,12 @@ package io.puffinwal.protocol.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,5 +55,62 @@ class MembershipModelTest {
       faultMoveCount += model.getFaultMoveCount();
     }
     assertThat(faultMoveCount).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,2", "3,3", "5,2"})
+  void zoneWitnessesProtectARestoreAfterReplacedNodesLostTheirDisks(
+      int zoneCount, int nodesPerZone) {
+    LongFunction<MembershipModel> createModel =
+        seed -> new MembershipModel(seed, zoneCount, nodesPerZone);
+
+    assertOnlyWeakerRuleFails(
+        createModel,
+        MembershipModel::replaceVotersAndRestore,
+        (membership, nodes, hasAnswered) ->
+            new JoinRule(membership, nodes)
+                .hasSufficientAnswers(
+                    hasAnswered.or(nodeId -> !membership.commitSet().containsNode(nodeId))));
+  }
+
+  @Test
+  void startedLostMemberProtectsARestoreOfLevel5ThatLacksTheSubstitutes() {
+    assertOnlyWeakerRuleFails(
+        seed -> new MembershipModel(seed, 3, 2).useLevel5().registerSparesLate(),
+        MembershipModel::rejoinLostMemberAndMoveFaults,
+        (membership, nodes, hasAnswered) ->
+            membership.hasSufficientSources(hasAnswered)
+                && !new JoinRule(membership, nodes).lacksZoneWitnesses(hasAnswered));
+  }
+
+  /** The exception in the fault model, which no rule can remove. */
+  @Test
+  void restoreThatLacksTheSubstitutesToleratesNoFaultyDiskOfAReplacedNode() {
+    LongFunction<MembershipModel> createModel =
+        seed -> new MembershipModel(seed, 3, 2).registerSparesLate();
+
+    assertThat(findViolatingSeed(seed -> createModel.apply(seed).replaceVotersAndRestore()))
+        .isEmpty();
+    assertThat(
+            findViolatingSeed(
+                seed -> createModel.apply(seed).exceedFaultModel().replaceVotersAndRestore()))
+        .isPresent();
+  }
+
+  private static void assertOnlyWeakerRuleFails(
+      LongFunction<MembershipModel> createModel,
+      UnaryOperator<MembershipModel> runFirstSteps,
+      MembershipModel.Rule weakerRule) {
+    assertThat(findViolatingSeed(seed -> runFirstSteps.apply(createModel.apply(seed)))).isEmpty();
+    assertThat(
+            findViolatingSeed(
+                seed -> runFirstSteps.apply(createModel.apply(seed).setRule(weakerRule))))
+        .isPresent();
+  }
+
+  private static OptionalLong findViolatingSeed(LongFunction<MembershipModel> createModel) {
+    return LongStream.range(0, SEED_COUNT / 5)
+        .filter(seed -> createModel.apply(seed).runPhases().isViolated())
+        .findFirst();
   }
 }

@@ -1,6 +1,7 @@
 package io.puffinwal.server.admin;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.AssignConsumer;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
@@ -150,10 +151,26 @@ public final class AdminClient {
     sendChange(change, List.of(change.nodeId()), onSuccess, onFailure);
   }
 
-  /** Lets blocked joins proceed from the trusted disks, without the missing nodes. */
+  /**
+   * Lets blocked joins proceed from the trusted disks, without the missing nodes. A node of this
+   * release applies the statement if one runs, because an earlier one gives up no zone witness.
+   */
   public void trustDisks(
       TrustDisks request, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
-    sendChange(request, List.of(), onSuccess, onFailure);
+    fetchState(
+        state -> {
+          List<String> excludedNodeIds =
+              state.nodes().values().stream()
+                  .filter(
+                      node ->
+                          request.missingNodeIds().contains(node.id())
+                              || !node.release().equals(loop.getRelease()))
+                  .map(NodeInfo::id)
+                  .toList();
+          boolean excludesAll = excludedNodeIds.size() == state.nodes().size();
+          sendChange(request, excludesAll ? List.of() : excludedNodeIds, onSuccess, onFailure);
+        },
+        onFailure);
   }
 
   public void raiseFeatureLevel(

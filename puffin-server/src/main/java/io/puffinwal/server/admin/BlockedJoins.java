@@ -69,11 +69,11 @@ final class BlockedJoins {
    */
   private String describeWait(List<Integer> partitions) {
     List<String> unavailableIds =
-        listUncoveredNodes(
-            partitions,
-            (partition, nodeId) ->
-                !isAvailable(partition, nodeId)
-                    && !getMembership(partition).isGivenUpMember(nodeId));
+        partitions.stream()
+            .flatMap(partition -> unavailable.listAwaitedNodes(partition, poll.state()).stream())
+            .distinct()
+            .sorted()
+            .toList();
     List<String> survivorIds =
         listUncoveredNodes(
             partitions,
@@ -134,7 +134,7 @@ final class BlockedJoins {
   }
 
   private List<String> listUncoveredNodes(int partition) {
-    return unavailable.listUncoveredNodes(partition, getMembership(partition));
+    return unavailable.listUncoveredNodes(partition, poll.state());
   }
 
   private boolean isAvailable(int partition, String nodeId) {

@@ -1,16 +1,23 @@
 package io.puffinwal.server.admin;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.JoinRule;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The effect of {@link TrustDisks} on the cluster state. Pure and idempotent functions. */
 final class DiskTrust {
@@ -18,6 +25,15 @@ final class DiskTrust {
 
   static ClusterState trustDisks(ClusterState state, TrustDisks request) {
     request.trustedNodeIds().forEach(nodeId -> NodeChanges.requireNode(state, nodeId));
+    ClusterState trusted = applyStatement(state, request);
+    if (!trusted.equals(state)) {
+      state.nodes().values().forEach(node -> validateStatement(node, request));
+    }
+    return trusted;
+  }
+
+  /** Like {@link #trustDisks(ClusterState, TrustDisks)}, but does not validate {@code request}. */
+  static ClusterState applyStatement(ClusterState state, TrustDisks request) {
     UnavailableSources unavailable = UnavailableSources.fromRequest(request);
     List<Membership> partitions = new ArrayList<>();
     for (Membership membership : state.partitions()) {
@@ -27,17 +43,114 @@ final class DiskTrust {
               unavailable.selectAvailableNodes(partitions.size(), membership),
               request));
     }
-    if (!partitions.equals(state.partitions())) {
-      state.nodes().values().forEach(node -> validateStatement(node, request));
-    }
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
     for (int partition = 0; partition < partitions.size(); partition++) {
       protectDisks(nodes, state.getMembership(partition), partitions.get(partition));
     }
-    ClusterState trusted = state.withPartitions(partitions).withNodes(nodes);
+    ClusterState trusted =
+        giveUpZoneWitnesses(
+            giveUpLostMembers(state.withPartitions(partitions).withNodes(nodes), request), request);
     return countConflicts(trusted) < countConflicts(state)
         ? trusted.withConsumers(state.consumers().resetCursors(state.version()))
         : trusted;
+  }
+
+  /** R20: an awaited member can be marked lost already, so that only its node is left to change. */
+  private static ClusterState giveUpLostMembers(ClusterState state, TrustDisks request) {
+    UnavailableSources unavailable = UnavailableSources.fromRequest(request);
+    Set<String> nodeIds = new TreeSet<>();
+    for (int partition = 0; partition < state.partitions().size(); partition++) {
+      if (coversPartition(state, partition, request)) {
+        unavailable.listAwaitedNodes(partition, state).stream()
+            .filter(state.getMembership(partition)::isGivenUpMember)
+            .filter(state.getMembership(partition).commitSet()::containsNode)
+            .forEach(nodeIds::add);
+      }
+    }
+    return giveUpNodes(state, nodeIds);
+  }
+
+  /**
+   * R21: gives up the fewest missing nodes that complete a majority of zones. That affects every
+   * partition, so {@code request} must cover each one that waits only for zone witnesses.
+   */
+  private static ClusterState giveUpZoneWitnesses(ClusterState state, TrustDisks request) {
+    UnavailableSources unavailable = UnavailableSources.fromRequest(request);
+    Set<String> awaitedIds = new TreeSet<>();
+    for (int partition = 0; partition < state.partitions().size(); partition++) {
+      Membership membership = state.getMembership(partition);
+      if (!membership.hasConflict()
+          && new JoinRule(membership, state.nodes())
+              .awaitsOnlyZoneWitnesses(unavailable.selectAvailableNodes(partition, membership))) {
+        if (!coversPartition(state, partition, request)) {
+          return state;
+        }
+        awaitedIds.addAll(unavailable.listAwaitedNodes(partition, state));
+      }
+    }
+    Map<String, List<String>> awaitedIdsByZone =
+        awaitedIds.stream()
+            .collect(
+                Collectors.groupingBy(
+                    nodeId -> state.getNode(nodeId).zone(), TreeMap::new, Collectors.toList()));
+    // A zone without a running node is no witness at all, so it is the last choice.
+    Set<String> runningZones =
+        state.nodes().values().stream()
+            .filter(node -> !unavailable.missingNodeIds().contains(node.id()))
+            .map(NodeInfo::zone)
+            .collect(Collectors.toSet());
+    return giveUpNodes(
+        state,
+        awaitedIdsByZone.entrySet().stream()
+            .sorted(
+                Comparator.comparing(
+                        (Map.Entry<String, List<String>> zone) ->
+                            !runningZones.contains(zone.getKey()))
+                    .thenComparing(zone -> zone.getValue().size()))
+            .limit(Math.max(0, awaitedIdsByZone.size() - state.zones().size() / 2))
+            .flatMap(zone -> zone.getValue().stream())
+            .toList());
+  }
+
+  private static ClusterState giveUpNodes(ClusterState state, Collection<String> nodeIds) {
+    ClusterState result = state;
+    for (String nodeId : nodeIds) {
+      NodeInfo node = state.getNode(nodeId);
+      result = result.withNode(node.raiseMinDiskIncarnation(node.incarnation() + 1));
+    }
+    return result;
+  }
+
+  private static boolean coversPartition(ClusterState state, int partition, TrustDisks request) {
+    Membership membership = state.getMembership(partition);
+    return !membership.hasConflict()
+        && coversQuorums(
+            membership,
+            UnavailableSources.fromRequest(request).selectAvailableNodes(partition, membership),
+            request);
+  }
+
+  /** Returns true if every quorum of the commit set has a trusted or a continuous last voter. */
+  private static boolean coversQuorums(
+      Membership membership, Predicate<String> isAvailable, TrustDisks request) {
+    int currentZoneMask =
+        selectTrustedZones(membership, isAvailable, request)
+            | membership.selectZones(
+                member ->
+                    isAvailable.test(member.nodeId())
+                        && membership.commitSet().isContinuous(member.nodeId()));
+    int commitZoneMask =
+        membership.selectZones(member -> membership.commitSet().containsNode(member.nodeId()));
+    return Integer.bitCount(commitZoneMask & ~currentZoneMask) < membership.getQuorumSize();
+  }
+
+  private static int selectTrustedZones(
+      Membership membership, Predicate<String> isAvailable, TrustDisks request) {
+    return membership.selectZones(
+        member ->
+            isAvailable.test(member.nodeId())
+                && request.trustedNodeIds().contains(member.nodeId())
+                && (request.revokesLoss() || !member.isLost()));
   }
 
   private static long countConflicts(ClusterState state) {
@@ -118,27 +231,12 @@ final class DiskTrust {
   private static Membership unblockJoins(
       Membership membership, Predicate<String> isAvailable, TrustDisks request) {
     int availableZoneMask = membership.selectZones(member -> isAvailable.test(member.nodeId()));
-    int trustedZoneMask =
-        availableZoneMask
-            & membership.selectZones(
-                member ->
-                    request.trustedNodeIds().contains(member.nodeId())
-                        && (request.revokesLoss() || !member.isLost()));
+    int trustedZoneMask = selectTrustedZones(membership, isAvailable, request);
     boolean isApplicable =
         membership.hasConflict()
             ? (membership.selectZones(member -> !member.isLost()) & ~trustedZoneMask) == 0
             : !membership.hasSufficientSources(isAvailable);
-    if (!isApplicable) {
-      return membership;
-    }
-    int currentZoneMask =
-        trustedZoneMask
-            | (availableZoneMask
-                & membership.selectZones(
-                    member -> membership.commitSet().isContinuous(member.nodeId())));
-    int commitZoneMask =
-        membership.selectZones(member -> membership.commitSet().containsNode(member.nodeId()));
-    if (Integer.bitCount(commitZoneMask & ~currentZoneMask) >= membership.getQuorumSize()) {
+    if (!isApplicable || !coversQuorums(membership, isAvailable, request)) {
       return membership;
     }
     Membership result = membership.clearConflict().abandonStandbys(isAvailable.negate());

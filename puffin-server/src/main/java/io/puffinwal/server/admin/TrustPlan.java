@@ -1,5 +1,6 @@
 package io.puffinwal.server.admin;
 
+import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.TrustDisks;
@@ -49,17 +50,16 @@ public record TrustPlan(
     int partitionCount = 0;
     int remainingCount = 0;
     boolean restartsAllNodes = false;
+    ClusterState trusted = DiskTrust.applyStatement(poll.state(), request);
     for (int partition = 0; partition < poll.state().partitions().size(); partition++) {
       Membership before = poll.state().getMembership(partition);
-      Membership after =
-          DiskTrust.trustDisks(
-              before, unavailable.selectAvailableNodes(partition, before), request);
-      partitionCount += after.equals(before) ? 0 : 1;
+      Membership after = trusted.getMembership(partition);
+      boolean wasBlocked = !unavailable.listUncoveredNodes(partition, poll.state()).isEmpty();
+      boolean isBlocked =
+          after.hasConflict() || !unavailable.listUncoveredNodes(partition, trusted).isEmpty();
+      partitionCount += !after.equals(before) || (wasBlocked && !isBlocked) ? 1 : 0;
       restartsAllNodes |= DiskTrust.affectsAllNodes(before, after);
-      remainingCount +=
-          after.hasConflict() || !unavailable.listUncoveredNodes(partition, after).isEmpty()
-              ? 1
-              : 0;
+      remainingCount += isBlocked ? 1 : 0;
       abandonedNodeIds.addAll(
           before.commitSet().listNodeIds().stream()
               .filter(nodeId -> !after.commitSet().containsNode(nodeId))
@@ -69,6 +69,11 @@ public record TrustPlan(
           (member.isLost() ? abandonedNodeIds : reinstatedNodeIds).add(member.nodeId());
         }
       }
+    }
+    if (!restartsAllNodes) {
+      request.missingNodeIds().stream()
+          .filter(id -> trusted.getNode(id).isGivenUp() && !poll.state().getNode(id).isGivenUp())
+          .forEach(abandonedNodeIds::add);
     }
     // A loss that is found after the preview must stand.
     return new TrustPlan(

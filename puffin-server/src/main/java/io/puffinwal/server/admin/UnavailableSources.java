@@ -1,5 +1,7 @@
 package io.puffinwal.server.admin;
 
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.JoinRule;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.protocol.message.TrustDisks.UnreadableSource;
@@ -38,7 +40,17 @@ record UnavailableSources(Set<String> missingNodeIds, Set<UnreadableSource> unre
         : isReachable;
   }
 
-  List<String> listUncoveredNodes(int partition, Membership membership) {
-    return membership.listUncoveredNodes(selectAvailableNodes(partition, membership));
+  /** See {@link JoinRule#listUncoveredNodes}. Empty if the partition's joins are not blocked. */
+  List<String> listUncoveredNodes(int partition, ClusterState state) {
+    Membership membership = state.getMembership(partition);
+    return new JoinRule(membership, state.nodes())
+        .listUncoveredNodes(selectAvailableNodes(partition, membership));
+  }
+
+  /** See {@link JoinRule#listAwaitedNodes}. */
+  List<String> listAwaitedNodes(int partition, ClusterState state) {
+    Membership membership = state.getMembership(partition);
+    return new JoinRule(membership, state.nodes())
+        .listAwaitedNodes(selectAvailableNodes(partition, membership));
   }
 }

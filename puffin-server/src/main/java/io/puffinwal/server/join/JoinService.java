@@ -85,6 +85,7 @@ public final class JoinService {
   private final NodeContext context;
   private final Supplier<Set<Integer>> loadedPartitions;
   private final SourceAvailability availability;
+  private final ZoneWitnesses witnesses;
   private final AsyncSemaphore copyingSlots;
   private final Duration sourceTimeout;
   private final BooleanSupplier isWarmingUp;
@@ -141,6 +142,9 @@ public final class JoinService {
     this.sourceTimeout = sourceTimeout;
     availability = new SourceAvailability(context, sourceTimeout);
     scanner = new PartitionScanner(context.loop(), this::scanPartition, this::finishScan);
+    witnesses =
+        new ZoneWitnesses(
+            context, availability.getRouter(), () -> scanner.addPartitions(pendingPartitions));
     for (Priority priority : Priority.values()) {
       waitingPartitions.put(priority, new BitSet());
     }
@@ -316,7 +320,8 @@ public final class JoinService {
         return false;
       }
       PartitionJoin join =
-          new PartitionJoin(context, partition, availability, budget, this::handleResult);
+          new PartitionJoin(
+              context, partition, availability, witnesses, budget, this::handleResult);
       joins.put(partition, join);
       copyingJoins.put(join, permit);
       join.start();

@@ -9,11 +9,9 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.protocol.message.Result;
-import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -193,12 +191,7 @@ final class JoinSource {
             generationOrigin.version(),
             generationOrigin.writerId(),
             after);
-    String recipientId = availability.getRouter().selectRecipient(entry.nodeId());
-    context.requestPeer(
-        recipientId,
-        TrafficClass.CONTROL,
-        recipientId.equals(entry.nodeId()) ? read : ProbeNode.wrapRequest(entry.nodeId(), read),
-        this::handlePage);
+    availability.getRouter().sendJoinRead(entry.nodeId(), read, this::handlePage);
   }
 
   /** Sets {@link #lastId} if {@code page} exhausts {@link #remainingBytes}. */

@@ -26,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,7 @@ final class PartitionJoin {
   private final Partition partition;
   private final Membership membership;
   private final SourceAvailability availability;
+  private final ZoneWitnesses witnesses;
   private final Listener listener;
   private final boolean isOwnSource;
   private final boolean isBarrier;
@@ -87,12 +89,14 @@ final class PartitionJoin {
       NodeContext context,
       Partition partition,
       SourceAvailability availability,
+      ZoneWitnesses witnesses,
       JoinBudget budget,
       Listener listener) {
     this.budget = budget;
     this.context = context;
     this.partition = partition;
     this.availability = availability;
+    this.witnesses = witnesses;
     this.listener = listener;
     table = context.table();
     membership = partition.getMembership();
@@ -136,6 +140,9 @@ final class PartitionJoin {
 
   void start() {
     startRange(null);
+    if (availability.createRule(membership).needsZoneWitnesses()) {
+      witnesses.requestAnswers(partition);
+    }
   }
 
   private void startRange(@Nullable QuorumLogId newAfterId) {
@@ -169,7 +176,7 @@ final class PartitionJoin {
     // Only a new attempt reads a discarded source again, and this one fails only when no read is
     // pending. Overlapping retries of two silent sources would prevent that indefinitely.
     boolean needsNewAttempt =
-        !isSufficient(sourceMembership, selectSources(JoinSource.Status.COMPLETE))
+        !isSufficient(selectSources(JoinSource.Status.COMPLETE))
             && !selectSources(JoinSource.Status.DISCARDED).isEmpty();
     if (!scope.isClosed() && merge == null && !needsNewAttempt) {
       sources.replaceAll(
@@ -197,8 +204,15 @@ final class PartitionJoin {
     }
     List<JoinSource> complete = selectSources(JoinSource.Status.COMPLETE);
     List<JoinSource> reading = selectSources(JoinSource.Status.READING);
-    if (!isSufficient(sourceMembership, complete)) {
-      if (reading.isEmpty() || shouldRestartAttempt(reading)) {
+    if (!isSufficient(complete)) {
+      boolean awaitsWitnesses =
+          availability
+              .createRule(membership)
+              .awaitsOnlyZoneWitnesses(selectAnsweredNodes(complete));
+      if (awaitsWitnesses) {
+        witnesses.requestAnswers(partition);
+      }
+      if ((reading.isEmpty() && !awaitsWitnesses) || shouldRestartAttempt(reading)) {
         listener.handleResult(this, false);
       }
       return;
@@ -220,10 +234,19 @@ final class PartitionJoin {
             .noneMatch(source -> availability.isWorking(source.getEntry().nodeId()));
   }
 
-  private boolean isSufficient(Membership assumedMembership, List<JoinSource> completeSources) {
-    return assumedMembership.hasSufficientSources(
-        nodeId ->
-            nodeId.equals(table.getNodeId()) || JoinSource.includesNode(completeSources, nodeId));
+  /** A continuous source with a damaged tail still rules out a later history. */
+  private boolean isSufficient(List<JoinSource> completeSources) {
+    Predicate<String> hasAnswered = selectAnsweredNodes(completeSources);
+    return sourceMembership.hasSufficientSources(hasAnswered)
+        && availability.createRule(membership).hasSufficientAnswers(hasAnswered);
+  }
+
+  private Predicate<String> selectAnsweredNodes(List<JoinSource> completeSources) {
+    return nodeId ->
+        nodeId.equals(table.getNodeId())
+            || (membership.commitSet().containsNode(nodeId)
+                ? JoinSource.includesNode(completeSources, nodeId)
+                : witnesses.hasAnswered(partition, nodeId));
   }
 
   private List<JoinSource> selectSources(JoinSource.Status status) {
@@ -536,7 +559,7 @@ final class PartitionJoin {
           donor.discard();
         }
       }
-      if (isDamaged && isSufficient(sourceMembership, completeSources)) {
+      if (isDamaged && isSufficient(completeSources)) {
         fetchCount--;
         mergeLog(id, NO_RECORDS);
         scheduleMerges();

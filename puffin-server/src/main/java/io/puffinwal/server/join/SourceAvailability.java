@@ -1,5 +1,6 @@
 package io.puffinwal.server.join;
 
+import io.puffinwal.protocol.cluster.JoinRule;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.replica.NodeContext;
@@ -48,12 +49,16 @@ final class SourceAvailability {
 
   /** Returns false if a join could only occupy a slot until its requests fail. */
   boolean hasResponsiveSources(Membership membership) {
-    return membership.hasSufficientSources(this::isResponsive);
+    return createRule(membership).hasSufficientAnswers(this::isResponsive);
   }
 
   /** Like {@link #hasResponsiveSources}, without nodes that answer pings although they are down. */
   boolean hasWorkingSources(Membership membership) {
-    return membership.hasSufficientSources(this::isWorking);
+    return createRule(membership).hasSufficientAnswers(this::isWorking);
+  }
+
+  JoinRule createRule(Membership membership) {
+    return new JoinRule(membership, context.cluster().getState().nodes());
   }
 
   /** Returns true if enough voters respond for the partition to commit. */

@@ -2,6 +2,8 @@ package io.puffinwal.server.join;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.JoinRead;
+import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +92,16 @@ public final class SourceRouter {
       stalls.recordStall(sourceId, context.loop().getNanoTime());
     }
     return route.forwarderId;
+  }
+
+  /** Sends {@code read} to the source, directly or through a forwarder. */
+  void sendJoinRead(String sourceId, JoinRead read, Consumer<Message> onResponse) {
+    String recipientId = selectRecipient(sourceId);
+    context.requestPeer(
+        recipientId,
+        TrafficClass.CONTROL,
+        recipientId.equals(sourceId) ? read : ProbeNode.wrapRequest(sourceId, read),
+        onResponse);
   }
 
   private void probeSource(String sourceId, Route route) {

@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.cluster;
 
+import io.puffinwal.protocol.cluster.JoinRule;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ChangeNode;
@@ -89,7 +90,8 @@ public final class Operator {
         || cluster.getState().partitions().stream()
             .allMatch(
                 membership ->
-                    membership.hasSufficientSources(nodeId -> !destroyedIds.contains(nodeId)))) {
+                    new JoinRule(membership, cluster.getState().nodes())
+                        .hasSufficientAnswers(nodeId -> !destroyedIds.contains(nodeId)))) {
       return;
     }
     trustDisks(

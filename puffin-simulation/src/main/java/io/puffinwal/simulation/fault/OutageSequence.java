@@ -131,7 +131,7 @@ final class OutageSequence {
         (delay.plus(detectionDelay).toNanos() / (1 - cluster.getSettings().maxClockError()));
   }
 
-  /** Returns false if the step consists of several events. */
+  /** Returns false if the step consists of several events, or is a documented waiting case. */
   private boolean executeRandomStep() {
     List<Integer> downZones = listZones(nodes -> nodes.stream().allMatch(this::isDown));
     List<Integer> upZones = listZones(nodes -> !nodes.stream().allMatch(this::isDown));
@@ -144,7 +144,12 @@ final class OutageSequence {
     switch (step) {
       case FAIL_ZONE -> failNodes(listZoneNodes(random.pickElement(upZones)));
       case FAIL_NODE -> failNodes(List.of(random.pickElement(listUpNodes())));
-      case RESTART_NODES -> restartNodes();
+      case RESTART_NODES -> {
+        // R21: restarts in a majority of zones need every node of such a majority.
+        return restartNodes() <= cluster.getSettings().zoneCount() / 2
+            || listZones(nodes -> nodes.stream().noneMatch(this::isDown)).size()
+                > cluster.getSettings().zoneCount() / 2;
+      }
       case RETURN_ZONE -> returnNodes(listZoneNodes(pickDownNode().getHost().zoneIndex()));
       case RETURN_NODE -> returnNodes(List.of(pickDownNode()));
       case ROLL_BACK_ZONE -> rollBackZones();
@@ -267,8 +272,11 @@ final class OutageSequence {
     }
   }
 
-  /** Restarts one node, the running nodes of its zone, or all running nodes. */
-  private void restartNodes() {
+  /**
+   * Restarts one node, the running nodes of its zone, or all running nodes. Returns the number of
+   * their zones.
+   */
+  private long restartNodes() {
     SimulatedNode first = random.pickElement(listUpNodes());
     List<SimulatedNode> nodes =
         random.pickElement(List.of(List.of(first), cluster.listZoneNodes(first), listUpNodes()));
@@ -278,6 +286,7 @@ final class OutageSequence {
         node.start();
       }
     }
+    return nodes.stream().map(node -> node.getHost().zoneIndex()).distinct().count();
   }
 
   private void createBackup() {

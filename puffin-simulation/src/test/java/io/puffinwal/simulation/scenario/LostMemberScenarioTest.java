@@ -3,11 +3,11 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.CommitSet;
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.simulation.cluster.SimulatedNode;
-import io.puffinwal.simulation.runtime.Violation;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
@@ -178,13 +178,8 @@ class LostMemberScenarioTest extends Scenario {
     assertRestoreHidesNoRecord(Release.RELEASE_040_FEATURE_LEVEL);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R21: a state of feature level 5 cannot record that a lost member has started",
-      withExceptions = Violation.class)
+  @RepeatedTest(SEED_COUNT)
   void joinWaitsForALostMemberThatHasRejoinedSinceABackupOfLevel5() {
-    expectsProgress = false;
     assertRestoreHidesNoRecord(Release.MIN_FEATURE_LEVEL);
   }
 
@@ -228,8 +223,14 @@ class LostMemberScenarioTest extends Scenario {
     runMillis(5000);
 
     assertThat(open.isSuccessful()).isFalse();
+    List<String> downIds =
+        cluster.listNodes().stream()
+            .filter(node -> !node.isUp())
+            .map(SimulatedNode::getId)
+            .sorted()
+            .toList();
     assertThat(cluster.getOperator().findHealthProblem())
-        .contains("SOURCE_MISSING", "Start or reconnect " + lost.getId());
+        .contains("SOURCE_MISSING", "Start or reconnect " + String.join(", ", downIds) + ".");
     cluster.listNodes().stream().filter(node -> !node.isUp()).forEach(SimulatedNode::start);
     waitUntil(() -> cluster.getOperator().findHealthProblem() == null);
     assertThat(openWriter().getSettledEndSequence()).isEqualTo(2 * RECORD_COUNT);
@@ -291,46 +292,17 @@ class LostMemberScenarioTest extends Scenario {
     assertThat(voterCount).isEqualTo(2);
   }
 
-  /** Health has succeeded since the loss in zone A, but that node has not started since. */
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "R21: the three disks and the restored state look like a cluster with one lost disk",
-      withExceptions = Violation.class)
-  void joinWaitsIfAReplacedNodeStartsOnAnEmptyDiskAfterARestore() {
-    startCluster(2);
-    expectsProgress = false;
-    writer = openWriter();
+  @RepeatedTest(SEED_COUNT)
+  void trustDisksEndsTheWaitForALostMemberThatHasStartedAtLevel5() {
+    SimulatedNode missing = restartClusterWithoutLostMemberOfZoneA(Release.MIN_FEATURE_LEVEL);
+    assertThat(getMember(ZONE_A).state()).isEqualTo(Member.State.LOST);
+    assertThat(cluster.getOperator().findHealthProblem())
+        .contains("SOURCE_MISSING", "Start or reconnect " + missing.getId(), "trust-disks");
+
+    trustRunningNodes(missing);
+
     commitRecords(writer, RECORD_COUNT);
-    SimulatedNode emptied = getVoter(ZONE_A);
-    SimulatedNode rolledBack = getVoter(ZONE_B);
-    SimulatedNode outdated = getVoter(ZONE_C);
-    var backup = cluster.getMetadata().copyValues();
-    var snapshot = rolledBack.getDisk().createSnapshot();
-    outdated.losePower();
-    waitUntil(() -> cluster.getOperator().findHealthProblem() == null);
-    emptied.wipeDisk();
-    waitUntil(() -> cluster.getOperator().findHealthProblem() == null);
-    commitRecords(writer, RECORD_COUNT);
-    killClient(writer.getClient());
-
-    cluster.listNodes().forEach(SimulatedNode::losePower);
-    rolledBack.rollBackDisk(snapshot);
-    cluster.restoreMetadata(backup);
-    List.of(emptied, rolledBack, outdated).forEach(SimulatedNode::start);
-    runMillis(15_000);
-    Operation<SimulatedWriter> open = startClient().openWriter(log, 0);
-    runMillis(5000);
-
-    assertThat(open.isSuccessful()).isFalse();
-  }
-
-  @RepeatedTest(1)
-  void stateOfFeatureLevel5HasNoRestartedLostMember() {
-    restartClusterWithoutLostMemberOfZoneA(Release.MIN_FEATURE_LEVEL);
-
-    assertThat(getMember(ZONE_A).isGivenUp()).isTrue();
-    commitRecords(writer, RECORD_COUNT);
+    assertThat(replayLog()).isEqualTo(2 * RECORD_COUNT);
   }
 
   /** Returns the only node of zone A, which has started on an empty disk and then stays down. */
