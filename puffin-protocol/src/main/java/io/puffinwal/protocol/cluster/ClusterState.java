@@ -94,6 +94,14 @@ public record ClusterState(
             .toList());
   }
 
+  /**
+   * R22: returns false only if no operator has given up a disk, so that no acknowledged write can
+   * be lost. It also returns true once a node has been added.
+   */
+  public boolean mayHaveGivenUpDisk() {
+    return nodes.values().stream().anyMatch(node -> node.minDiskIncarnation() > 0);
+  }
+
   public Membership getMembership(int partition) {
     return partitions.get(partition);
   }

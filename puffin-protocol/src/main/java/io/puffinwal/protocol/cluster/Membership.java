@@ -400,10 +400,7 @@ public record Membership(
     long lostMask =
         installed.selectEntries(
             entry -> entry.isLost() || (entry.zoneIndex() == zoneIndex && isGivenUp(entry)));
-    // Without a vacancy, health can succeed, and a fault in another zone must then be tolerated.
-    // A lost node may rejoin in a history that the metadata store loses, and be its only witness.
-    boolean hasVacancy = countVoters() + 1 < members.size();
-    return createSuccessor(newMembers, installed.withLostEntries(hasVacancy ? lostMask : 0))
+    return createSuccessor(newMembers, installed.withLostEntries(lostMask))
         .withFormerNodeIds(List.copyOf(formerIds));
   }
 

@@ -233,7 +233,6 @@ final class MembershipModel {
     Node substitute = nodes.get(zoneCount);
     Map<String, Integer> target = new TreeMap<>();
     nodes.subList(0, zoneCount + 1).forEach(node -> target.put(node.id, node.zoneIndex));
-    // An entry is lost only while another zone is vacant.
     Membership vacated = latest.membership.removeVoter(zoneCount - 1, nodes.get(zoneCount - 1).id);
     writeState(latest, vacated.removeVoter(0, substitute.id).proposeSet(target));
     startRead(substitute);

@@ -150,7 +150,9 @@ class MembershipTest {
     assertThat(joined.requireAnswer(0, "a1").generation()).isGreaterThan(joined.generation());
     assertThat(joined.completeJoin(2).commitSet().entries())
         .hasSize(4)
-        .noneMatch(CommitSet.Entry::isLost);
+        .filteredOn(CommitSet.Entry::isLost)
+        .extracting(CommitSet.Entry::nodeId)
+        .containsExactly("a1");
     assertThat(joined.removeVoter(0, "a1").completeJoin(0).commitSet().entries())
         .noneMatch(CommitSet.Entry::isLost);
   }

@@ -26,8 +26,15 @@ final class DiskTrust {
   static ClusterState trustDisks(ClusterState state, TrustDisks request) {
     request.trustedNodeIds().forEach(nodeId -> NodeChanges.requireNode(state, nodeId));
     ClusterState trusted = applyStatement(state, request);
-    if (!trusted.equals(state)) {
-      state.nodes().values().forEach(node -> validateStatement(node, request));
+    if (trusted.equals(state)) {
+      return state;
+    }
+    state.nodes().values().forEach(node -> validateStatement(node, request));
+    // ClusterState.mayHaveGivenUpDisk must outlast the removal of the given-up nodes. No used data
+    // directory is below this minimum.
+    for (String nodeId : request.trustedNodeIds()) {
+      NodeInfo node = trusted.getNode(nodeId);
+      trusted = trusted.withNode(node.raiseMinDiskIncarnation(Math.min(1, node.incarnation())));
     }
     return trusted;
   }

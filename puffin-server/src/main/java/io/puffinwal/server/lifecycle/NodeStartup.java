@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Read the recorded mark and compare the disk with it. Wait for as long as the cluster state
  *       does not descend from the copy on the disk (R23). Copy the disk if the state requires it
- *       (R22).
+ *       (R22). A given-up node also waits until it reaches its peers.
  *   <li>In one write, raise the incarnation and vacate the node's voters, as lost if the disk is
  *       behind the mark or damaged. After a conflict, a running node makes that write.
  *   <li>Claim the mark's entry, on condition that it has not changed since step 1.
@@ -71,6 +71,7 @@ public final class NodeStartup {
   private final AutomaticRebuilder rebuilder;
   private final CopyAnnouncer announcer;
   private final HistoryKeeper keeper;
+  private final PeerReachability reachability;
   private final RebuildPromise promise;
   private final StartHistory startHistory;
   private final StateMigration migration;
@@ -121,6 +122,7 @@ public final class NodeStartup {
     promise = new RebuildPromise(store.getNodeMetadata(), store::writeNodeMetadata);
     diskState = StoredClusterState.decodeCopy(promise.getCopy());
     keeper = new HistoryKeeper(loop, store, keptCopies);
+    reachability = new PeerReachability(loop, network, nodeId);
     announcer = new CopyAnnouncer(metadataStore, nodeId, advertisedAddress);
     rebuilder = new AutomaticRebuilder(loop, network, metadataStore, nodeId, this::fail);
   }
@@ -214,7 +216,9 @@ public final class NodeStartup {
   public String describeWait() {
     return refusal == null
         ? Objects.requireNonNullElse(
-            keeper.findWaitCause(), "the node is starting and needs the metadata store")
+            keeper.findWaitCause(),
+            Objects.requireNonNullElse(
+                reachability.findWaitCause(), "the node is starting and needs the metadata store"))
         : refusal.formatMessage();
   }
 
@@ -319,8 +323,10 @@ public final class NodeStartup {
               stateValue,
               () -> backoff.scheduleRetry(loop, this::readMetadata),
               this::fail));
-    } else {
+    } else if (reachability.checkReachability(stored.state())) {
       raiseIncarnation(markValue, stateValue, stored);
+    } else {
+      backoff.scheduleRetry(loop, this::readMetadata);
     }
   }
 

@@ -105,6 +105,6 @@ record TransitionRecorder(
 
   /** R22: such a process stops as soon as it sees {@code state}. */
   private static boolean isGivenUp(ClusterState state, String nodeId) {
-    return state.getNode(nodeId).minDiskIncarnation() > state.getNode(nodeId).incarnation();
+    return state.getNode(nodeId).isGivenUp();
   }
 }

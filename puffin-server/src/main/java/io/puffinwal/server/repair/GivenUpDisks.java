@@ -36,7 +36,7 @@ final class GivenUpDisks {
       if (node.incarnation() == 0 || node.minDiskIncarnation() == 0) {
         continue;
       }
-      if (node.minDiskIncarnation() > node.incarnation()) {
+      if (node.isGivenUp()) {
         return false;
       }
       if (reconciledIncarnations.getOrDefault(node.id(), 0L) != node.incarnation()) {

@@ -8,9 +8,11 @@ import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
@@ -83,13 +85,24 @@ class LostMemberScenarioTest extends Scenario {
     commitRecords(writer, RECORD_COUNT);
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void partitionResumesAfterARestartBetweenTheLastJoinAndTheBarrier() {
+    assertRestartBeforeTheBarrierResumes(Release.RELEASE_040_FEATURE_LEVEL);
+    commitRecords(writer, RECORD_COUNT);
+  }
+
   @Test
   @ExtendWith(FirstSeedResolver.class)
   @ExpectedToFail(
-      value = "R21: the last join erases the loss of a node that stays in the commit set",
+      value = "R21: at feature level 5, a substitute's join erases the loss of its predecessor",
       withExceptions = AssertionError.class)
-  void partitionResumesAfterARestartBetweenTheLastJoinAndTheBarrier() {
+  void partitionResumesAfterARestartBetweenTheLastJoinAndTheBarrierAtLevel5() {
+    assertRestartBeforeTheBarrierResumes(Release.MIN_FEATURE_LEVEL);
+  }
+
+  private void assertRestartBeforeTheBarrierResumes(int featureLevel) {
     SimulatedNode missing = restartClusterWithoutVoterOfZoneA();
+    cluster.changeState(state -> state.withFeatureLevel(featureLevel));
     Runnable resumeBarriers = joinAllZonesWithoutABarrier(missing);
 
     cluster.listNodes().stream().filter(SimulatedNode::isUp).forEach(SimulatedNode::losePower);
@@ -133,7 +146,7 @@ class LostMemberScenarioTest extends Scenario {
     assertThat(openWriter().getSettledEndSequence()).isEqualTo(2 * RECORD_COUNT);
   }
 
-  /** The metadata store and zone B return to a state whose lost entry the last join has cleared. */
+  /** The metadata store and zone B return to a state whose lost entry a later start has cleared. */
   @RepeatedTest(SEED_COUNT)
   void restoredLostEntryLosesNoRecordOfTheRejoinedMember() {
     SimulatedNode replaced = restartClusterWithoutVoterOfZoneA();
@@ -249,31 +262,42 @@ class LostMemberScenarioTest extends Scenario {
     assertThat(replayLog()).isEqualTo(2 * RECORD_COUNT);
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void trustDisksEndsTheWaitForAnIsolatedNodeThatStillRuns() {
+    assertTrustDisksEndsTheWaitForAnIsolatedNode(_ -> true, /* isStoppedFirst= */ false);
+  }
+
   @Test
   @ExtendWith(FirstSeedResolver.class)
   @ExpectedToFail(
-      value = "R21: the given-up node restarts by itself, and joins then wait for it again",
+      value = "R21: the given-up node reaches its peers and starts, so joins wait for it again",
       withExceptions = AssertionError.class)
-  void trustDisksEndsTheWaitForAnIsolatedNodeThatStillRuns() {
-    assertTrustDisksEndsTheWaitForAnIsolatedNode(/* isStoppedFirst= */ false);
+  void trustDisksEndsTheWaitForANodeThatOnlyItsPeersCannotReach() {
+    assertTrustDisksEndsTheWaitForAnIsolatedNode(
+        matchReceiverZones(ZONE_A).and(matchType(MessageType.HELLO)), /* isStoppedFirst= */ false);
   }
 
   @RepeatedTest(SEED_COUNT)
   void trustDisksEndsTheWaitForAnIsolatedNodeThatIsStoppedFirst() {
-    assertTrustDisksEndsTheWaitForAnIsolatedNode(/* isStoppedFirst= */ true);
+    assertTrustDisksEndsTheWaitForAnIsolatedNode(_ -> true, /* isStoppedFirst= */ true);
   }
 
-  /** The node reaches the metadata store, but no peer. The joins take longer than its restart. */
-  private void assertTrustDisksEndsTheWaitForAnIsolatedNode(boolean isStoppedFirst) {
+  /**
+   * The node reaches the metadata store, but loses the messages that match {@code filter}. The
+   * joins take longer than its restart.
+   */
+  private void assertTrustDisksEndsTheWaitForAnIsolatedNode(
+      Predicate<Delivery> filter, boolean isStoppedFirst) {
     startCluster(1);
     commitRecords(openWriter(), RECORD_COUNT);
     SimulatedNode isolated = getVoter(ZONE_A);
     cluster.listNodes().forEach(SimulatedNode::losePower);
     Runnable reconnect =
         dropMessages(
-            delivery ->
-                delivery.sender().getHost().equals(isolated.getHost())
-                    || delivery.receiver().getHost().equals(isolated.getHost()));
+            filter.and(
+                delivery ->
+                    delivery.sender().getHost().equals(isolated.getHost())
+                        || delivery.receiver().getHost().equals(isolated.getHost())));
     cluster.listNodes().forEach(SimulatedNode::start);
     runMillis(15_000);
     if (isStoppedFirst) {

@@ -50,7 +50,7 @@ final class GivenUpDisks {
 
   private static boolean isGivenUp(String nodeId, ClusterState state) {
     NodeInfo node = state.nodes().get(nodeId);
-    return node == null || node.minDiskIncarnation() > node.incarnation();
+    return node == null || node.isGivenUp();
   }
 
   private static boolean isSource(Membership membership, String nodeId) {
