@@ -71,9 +71,11 @@ public record TrustPlan(
       }
     }
     if (!restartsAllNodes) {
-      request.missingNodeIds().stream()
-          .filter(id -> trusted.getNode(id).isGivenUp() && !poll.state().getNode(id).isGivenUp())
-          .forEach(abandonedNodeIds::add);
+      abandonedNodeIds.addAll(
+          request.missingNodeIds().stream()
+              .filter(
+                  id -> trusted.getNode(id).isGivenUp() && !poll.state().getNode(id).isGivenUp())
+              .toList());
     }
     // A loss that is found after the preview must stand.
     return new TrustPlan(

@@ -12,6 +12,7 @@ import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Synchronize;
 import io.puffinwal.protocol.message.SynchronizeResponse;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.simulation.cluster.SimulatedNode;
@@ -106,6 +107,13 @@ class RestoredStampScenarioTest extends Scenario {
     cluster.replaceMetadata(backup);
     endVoterOutage.run();
     voters.forEach(SimulatedNode::start);
+    // R21: the spares are the zone witnesses of this restart.
+    runMillis(1000);
+    List<String> voterIds = voters.stream().map(SimulatedNode::getId).toList();
+    List<String> spareIds =
+        cluster.getState().nodes().keySet().stream().filter(id -> !voterIds.contains(id)).toList();
+    var statement = new TrustDisks(voterIds, spareIds, List.of(), false);
+    cluster.getOperator().createAdminClient().trustDisks(statement, _ -> {}, _ -> {});
     waitUntil(() -> cluster.getState().tombstoneGeneration() > lostGeneration);
     waitUntil(() -> voters.stream().anyMatch(node -> findReplica(node, append) == null));
 

@@ -34,8 +34,10 @@ class BatchedTransitionsTest {
   void startsAllNodesWithFewWrites() {
     cluster = ScriptedCluster.startWithBusyDisks(1, NODES_PER_ZONE, 256);
 
-    assertThat(cluster.getState().nodes().values().stream().map(NodeInfo::incarnation).distinct())
-        .hasSizeLessThan(NODES_PER_ZONE);
+    // An incarnation is the number of all writes up to that start, including those of joins.
+    int nodeCount = cluster.getState().nodes().size();
+    assertThat(cluster.getState().nodes().values().stream().map(NodeInfo::incarnation))
+        .allMatch(incarnation -> incarnation < nodeCount / 2);
   }
 
   @Test

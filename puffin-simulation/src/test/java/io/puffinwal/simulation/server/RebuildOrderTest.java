@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.server.lifecycle.MetadataRebuild;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.server.metadata.StoredClusterState;
@@ -68,6 +69,11 @@ class RebuildOrderTest extends RebuildFixture {
     assertThat(rebuilt.tombstoneGeneration()).isGreaterThan(hidden.tombstoneGeneration());
     assertThat(rebuilt.getMembership(0).generation())
         .isGreaterThan(hidden.getMembership(0).generation());
+    if (restartsNodes) {
+      // R21: the stopped nodes are the zone witnesses of this restart.
+      cluster.runFor(SETTLING_DURATION);
+      trustDisks(new TrustDisks(FIRST_NODES, SECOND_NODES, List.of(), false));
+    }
     assertAllRecordsSurvive();
   }
 

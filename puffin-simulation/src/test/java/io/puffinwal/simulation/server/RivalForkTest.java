@@ -11,6 +11,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
@@ -163,7 +164,7 @@ class RivalForkTest extends RebuildFixture {
   void forkWithJoinsInSeparatePartitionsKeepsTheCursors() {
     startCluster(1, 2);
     commitAllRecords(findLog(0));
-    joinInSeparatePartitions(this::restartNodes);
+    joinInSeparatePartitions(this::restartWithoutZoneWitnesses);
 
     assertRebuildKeepsRecordsAndCursors();
   }
@@ -230,7 +231,7 @@ class RivalForkTest extends RebuildFixture {
     cluster.changeState(state -> state.withFeatureLevel(Release.MIN_FEATURE_LEVEL));
     cluster.runFor(SETTLING_DURATION);
     commitAllRecords(findLog(0));
-    joinInSeparatePartitions(this::restartNodes);
+    joinInSeparatePartitions(this::restartWithoutZoneWitnesses);
 
     assertThat(rebuildRivalFork().rivalPartitions()).containsExactly(0, 1);
 
@@ -301,9 +302,30 @@ class RivalForkTest extends RebuildFixture {
     runFirstHistory.accept(firstIds);
     killNodes(firstIds);
     cluster.machines.replaceMetadata(backup);
-    startNodes(secondIds);
+    restartWithoutZoneWitnesses(secondIds);
     startNodes(nodeIds);
     startNodes(nodeIds);
+  }
+
+  /**
+   * Joins like release 0.4.0, because the other nodes are given up until the joins are complete.
+   */
+  private void restartWithoutZoneWitnesses(List<String> restartedIds) {
+    List<String> otherIds = nodeIds.stream().filter(id -> !restartedIds.contains(id)).toList();
+    setMinDiskIncarnation(otherIds, Integer.MAX_VALUE);
+    restartNodes(restartedIds);
+    setMinDiskIncarnation(otherIds, 0);
+    cluster.runFor(SETTLING_DURATION);
+  }
+
+  /** Unlike {@code changeState}, this also changes a restored state. */
+  private void setMinDiskIncarnation(List<String> changedIds, long minimum) {
+    var stored = StoredClusterState.decode(cluster.metadata.getValue(StoredClusterState.KEY));
+    ClusterState state = stored.state();
+    for (String nodeId : changedIds) {
+      state = state.withNode(state.getNode(nodeId).withMinDiskIncarnation(minimum));
+    }
+    cluster.metadata.putState(stored.createSuccessor(state));
   }
 
   private void restartNodes(List<String> restartedIds) {
