@@ -10,4 +10,4 @@ Topic: membership. Date: 2027-01-10. Result: Fixed. Health takes the awaited nod
 
 **Fix.** `JoinRule.listAwaitedNodes` serves health and `trust-disks`.
 
-**Tests.** `JoinRuleTest` has this case. It also checks for every set of answers that the list is empty exactly if the join may proceed, and that the listed nodes' answers end the wait. @SCRIPT3@
+**Tests.** `JoinRuleTest` has this case. It also checks for every set of answers that the list is empty exactly if the join may proceed, and that the listed nodes' answers end the wait. The script exits with 0.

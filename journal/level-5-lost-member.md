@@ -10,4 +10,4 @@ Topic: membership. Date: 2027-01-10. Result: Fixed without a new format, because
 
 **Fix.** `JoinRule` exempts a lost member only while its node is given up, and `trust-disks` gives the node up even if its member is already lost. See [zone witnesses](whole-zone-witnesses.md) for the argument and the model's verdict.
 
-**Tests.** `LostMemberScenarioTest.joinWaitsForALostMemberThatHasRejoinedSinceABackupOfLevel5`, which was an expected failure, and `JoinRuleTest`. The test `stateOfFeatureLevel5HasNoRestartedLostMember` required the unsafe resumption. Its successor requires the same stored state, the wait, and its end by `trust-disks`. @SCRIPT2@
+**Tests.** `LostMemberScenarioTest.joinWaitsForALostMemberThatHasRejoinedSinceABackupOfLevel5`, which was an expected failure, and `JoinRuleTest`. The test `stateOfFeatureLevel5HasNoRestartedLostMember` required the unsafe resumption. Its successor requires the same stored state, the wait, and its end by `trust-disks`. The script exits with 0.

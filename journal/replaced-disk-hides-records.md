@@ -10,4 +10,4 @@ Topic: membership. Date: 2027-01-10. Result: Fixed by zone witnesses, except for
 
 **Fix.** Such a join also needs [every node of a majority of zones](whole-zone-witnesses.md).
 
-**Tests.** `ZoneWitnessScenarioTest`, whose first scenario was an expected failure, and `MembershipModelTest`. @SCRIPT1@
+**Tests.** `ZoneWitnessScenarioTest`, whose first scenario was an expected failure, and `MembershipModelTest`. The script exits with 0.

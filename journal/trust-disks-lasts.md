@@ -25,6 +25,6 @@ It waits only if the nodes that are not given up span a majority of zones. Other
 The node's later join needs a quorum of voters or all other nodes, which store a later generation first. After a restore to the flagged state, one of them refuses it, or the join lacks zone witnesses.
 The states before the last join and after the barrier already did without that node, so the remainder of the fault model does not grow. The encoding is that of 0.4.0.
 
-**Evidence.** @KI16@ The two scenarios of the earlier loss pass unchanged, and `partitionResumesAfterARestartBetweenTheLastJoinAndTheBarrier` is no longer an expected failure.
+**Evidence.** The model that replaces a given-up member and then moves its faults had no violation in 50,000 seeds each of 3 x 2 and 3 x 3 nodes. It was not run with five zones. The two scenarios of the earlier loss pass unchanged, and `partitionResumesAfterARestartBetweenTheLastJoinAndTheBarrier` is no longer an expected failure.
 
 **Still open** at level 5, which cannot store the flag. Exempting every replaced entry of a given-up node would need no format, but it is unsafe: a statement about one partition would exempt that node in another, where it may have joined in a lost history.

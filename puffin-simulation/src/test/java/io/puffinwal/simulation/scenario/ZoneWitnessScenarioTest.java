@@ -139,6 +139,7 @@ class ZoneWitnessScenarioTest extends Scenario {
 
     assertThat(plan.remainingPartitionCount()).isZero();
     assertThat(plan.abandonedNodeIds()).hasSize(2);
+    assertThat(cluster.getState().getNode(getVoter(ZONE_B).getId()).minDiskIncarnation()).isOne();
     commitRecords(writer, RECORD_COUNT);
   }
 

@@ -90,9 +90,6 @@ class ReadersAfterLossTest extends LossFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the lost entry makes a truncation read the record at its point",
-      withExceptions = AssertionError.class)
   void truncationInsideABatchIsRefusedAfterTheLossOfTheEntryThatAnnouncedIt() {
     startCluster(1, 2);
     String name = findLog(0);

@@ -392,7 +392,7 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
       Scope operation = startOperation("truncateLog", future::completeExceptionally);
       if (isBoundary
           || sequence <= truncations.getCommittedPoint()
-          || !metadataLog.getCommittedEntry().hasBatches()) {
+          || !mayBeInsideBatch(sequence)) {
         startTruncation(sequence, operation, future);
       } else {
         context
@@ -401,6 +401,13 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
                 operation, name, sequence, record -> truncateAtRecord(record, operation, future));
       }
     }
+  }
+
+  /** R30. A given-up disk may have held the only entry that announced an earlier owner's batch. */
+  private boolean mayBeInsideBatch(long sequence) {
+    MetadataEntry entry = metadataLog.getCommittedEntry();
+    return entry.hasBatches()
+        || (sequence < entry.epochStartSequence() && cluster.getState().mayHaveGivenUpDisk());
   }
 
   /** R30. {@code record} is null if it is already truncated, so only the ownership is checked. */
