@@ -74,6 +74,17 @@ The fault model now states it, and the model excludes only that case. Evidence f
 
 ## Evidence
 
-@EVIDENCE@
+| Check | Result |
+|---|---|
+| The model with both rules, 100,000 seeds of each of the first four setups and of the sixth | No violation |
+| 2,000 fresh simulator seeds, and 600 with frequent outage sequences | No failure |
+| The three scripts of the history tests, and the 12 older scripts of the membership tests | All exit with 0 |
+| Real processes at levels 5 and 6, three of six nodes with release 0.4.0 | A restart resumes with old witnesses. With dead nodes in two zones, health names both, and one `trust-disks` ends the wait |
+| Simulated time from a power loss until all 16 partitions have a quorum, median of 15 seeds | With 6 nodes, 123 ms against 118 before. With 18 nodes, 141 ms against 140 |
+| The first start of 90 simulated nodes with 256 partitions, until all have started | 35 to 115 writes and 135 to 375 ms in seven seeds, against 129 to 218 writes and 350 to 675 ms in three seeds before |
+
+In the last row, early joins no longer compete with the starts. More starts therefore win a write of their own, 34 to 44 instead of 22 to 27. `BatchedTransitionsTest` allowed fewer than 30. It now allows fewer than 60 of the 90, and also bounds the sum of all writes, which 0.4.0 exceeds.
+
+Five tests built their forks with exactly the join that now waits. Three of `RivalForkTest` now give up the stopped nodes during that join, and one each of `RebuildOrderTest` and `RestoredStampScenarioTest` uses `trust-disks`. Their assertions are unchanged.
 
 `SourceRule` excuses the two new waits by its own enumeration. An outage sequence still lets no single step cause a wait, except a restart in a majority of zones while no majority is complete.

@@ -113,7 +113,7 @@ final class DiskTrust {
                 Comparator.comparing(
                         (Map.Entry<String, List<String>> zone) ->
                             !runningZones.contains(zone.getKey()))
-                    .thenComparing(zone -> zone.getValue().size()))
+                    .thenComparingInt(zone -> zone.getValue().size()))
             .limit(Math.max(0, awaitedIdsByZone.size() - state.zones().size() / 2))
             .flatMap(zone -> zone.getValue().stream())
             .toList());

@@ -38,7 +38,7 @@ class BatchedTransitionsTest {
     int nodeCount = cluster.getState().nodes().size();
     assertThat(cluster.getState().nodes().values().stream().map(NodeInfo::incarnation).distinct())
         .hasSizeLessThan(2 * nodeCount / 3)
-        .allMatch(incarnation -> incarnation < 2 * nodeCount);
+        .allMatch(incarnation -> incarnation < 2L * nodeCount);
   }
 
   @Test
