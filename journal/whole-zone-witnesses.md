@@ -77,7 +77,7 @@ The fault model now states it, and the model excludes only that case. Evidence f
 | Check | Result |
 |---|---|
 | The model with both rules, 100,000 seeds of each of the first four setups and of the sixth | No violation |
-| 2,000 fresh simulator seeds, and 600 with frequent outage sequences | No failure |
+| 2,000 fresh simulator seeds, 600 with frequent outage sequences, and 900 with those and zone rollbacks | No failure |
 | The three scripts of the history tests, and the 12 older scripts of the membership tests | All exit with 0 |
 | Real processes at levels 5 and 6, three of six nodes with release 0.4.0 | A restart resumes with old witnesses. With dead nodes in two zones, health names both, and one `trust-disks` ends the wait |
 | Simulated time from a power loss until all 16 partitions have a quorum, median of 15 seeds | With 6 nodes, 123 ms against 118 before. With 18 nodes, 141 ms against 140 |
