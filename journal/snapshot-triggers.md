@@ -48,6 +48,22 @@ A save that is refused for 3 s closes its writer and returns its permit.
 ## Tests
 
 `RandomGroupTest.everyRequestCompletesWhileLimitsStayInForce` keeps one of five limits in force through 16 rounds of restarts and kills during saves. `GroupLimitTest` has one case per bug.
+Without the fix, 9 of its first 10 seeds and all 10 cases fail. With it, seeds 1 to 20 and 1000 to 1044 pass.
+
+One member with 7,000 logs was restarted 100 times without a pause, on three nodes of 512 MiB with a limit of 52,428 replicas, on four shared cores. Each start appended one record to every log, and all of those committed. Release 0.4.0 stops at the seventh start.
+
+| Starts | Replicas of one node, with tombstones | Usage, with entries, as a share of the limit |
+|---|---|---|
+| 1 | 14,054 | 0.28 |
+| 4 | 35,815 | 0.71 |
+| 5 to 10 | 46,064 to 60,011 | 0.91 to 1.20 |
+| 11 to 25 | 61,755 to 70,873 | 1.24 to 1.42 |
+| 26 to 50 | 62,130 to 69,448 | 1.30 to 1.48 |
+| 51 to 75 | 62,385 to 72,890 | 1.37 to 1.58 |
+| 76 to 100 | 63,929 to 68,954 | 1.47 to 1.62 |
+
+The count is flat, but above the limit. Each start leaves about 14,000 tombstones and the next follows at once, so the appends of a start wait for an expiry, and a start takes about 30 s.
+The usage still rises, because each takeover adds an epoch to the log's entry (KI-437). Archiving earlier would bound that lower, but adds a replica per archive, and was not tried.
 
 ## Cost and limits
 
