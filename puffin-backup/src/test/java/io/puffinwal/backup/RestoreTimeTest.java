@@ -86,6 +86,21 @@ class RestoreTimeTest extends ShardFixture {
         .containsExactly(tuple(true, 2L));
   }
 
+  /** A consumer repeats a deletion with the epoch before the next creation's. */
+  @Test
+  void repeatedDeletionDoesNotDelayACreationWithAToken() throws Exception {
+    uploadAt(10_000, createChange(Kind.CREATED, 1, 0, 0, 10_000), createPage(1, 0, 9_000));
+    uploadAt(20_000, createChange(Kind.DELETED, 1, 1, 1, 15_000));
+    uploadAt(
+        60_000,
+        createChange(Kind.DELETED, 76, 1, 1, 55_000),
+        createChange(Kind.CREATED, 77, 1, 1, 55_000));
+
+    assertThat(planRestore(40_000).listLogs())
+        .extracting(SourceLog::isDeleted, SourceLog::endSequence)
+        .containsExactly(tuple(false, 1L));
+  }
+
   /** A group saves the snapshot at 18 s with the cluster's time, and then truncates. */
   @Test
   void logWithFutureTimestampsReachesItsSnapshotAfterTheTruncation() throws Exception {

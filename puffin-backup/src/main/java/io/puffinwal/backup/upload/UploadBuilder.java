@@ -124,7 +124,13 @@ final class UploadBuilder {
               last.truncationPoint(),
               last.cursors()));
     }
-    long timeMillis = Math.max(last.timeMillis(), change.timeMillis() + MAX_CLOCK_ERROR_MILLIS);
+    // A repeated deletion changes only the epoch, and must not delay the creation that follows it.
+    boolean isRepeated =
+        isDeleted && last.isDeleted() && change.truncationPoint() == last.truncationPoint();
+    long timeMillis =
+        Math.max(
+            last.timeMillis(),
+            isRepeated ? getCreationMillis() : change.timeMillis() + MAX_CLOCK_ERROR_MILLIS);
     Map<Long, Long> cursors = new HashMap<>(last.cursors());
     for (StoredConsumer consumer : consumers) {
       // R26: a deletion waits for every consumer.

@@ -14,6 +14,9 @@ public final class Reservation {
    */
   public static final long MIN_SKIP_EPOCH = 100_000_000_000_000L;
 
+  /** Exceeds the number of opens without a token that a source has had since its export. */
+  public static final long TOKEN_OFFSET_MARGIN = 1L << 32;
+
   private static final long MAX_SOURCE_EPOCH = 1L << 62;
   private static final long OFFSET = MAX_SOURCE_EPOCH - 1;
 
@@ -46,6 +49,16 @@ public final class Reservation {
   /** Returns the oldest resolvable epoch that states {@code lastSourceEpoch}. */
   public static long encodeSourceEpoch(long lastSourceEpoch) {
     return OFFSET + Math.min(Math.max(1, lastSourceEpoch), MAX_SOURCE_EPOCH);
+  }
+
+  /**
+   * Returns the part of {@link #getLastEpoch} and of the token offset that is only a margin for
+   * translated tokens. An open with a greater token may get an epoch within it, so only the epoch
+   * without the margin never decreases.
+   */
+  public static long computeMargin(MetadataEntry entry) {
+    long maxMargin = Math.min(entry.tokenOffset() - 1, getLastEpoch(entry) - entry.epoch());
+    return Math.max(0, Math.min(TOKEN_OFFSET_MARGIN, maxMargin));
   }
 
   /** Returns the greater of the epoch of {@code entry} and the one that its reservation states. */

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.ConsumerEvent;
 import io.puffinwal.client.ConsumerExpiredException;
+import io.puffinwal.client.ConsumerOptions;
+import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.FencedException;
+import io.puffinwal.client.LogChange;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeExpiredException;
 import io.puffinwal.client.PuffinClient;
@@ -15,6 +19,7 @@ import io.puffinwal.protocol.message.StartRestore;
 import io.puffinwal.protocol.message.StartRestore.ExpiredConsumer;
 import io.puffinwal.server.admin.AdminClient;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -62,6 +67,35 @@ class RestoredClusterScenarioTest extends DirectClientScenario {
     assertFenced(client, "omitted", firstEpoch - 1, firstEpoch, firstEpoch + 1);
 
     assertResolvesAppend(client, owner);
+  }
+
+  @RepeatedTest(2)
+  void firstImportOfALogThatNeverHadATokenAcceptsTheNextEpoch() {
+    PuffinClient client = restoreCluster();
+    long sourceEpoch = waitForResult(client.openWriter("omitted")).getEpoch();
+    importLog("copy", sourceEpoch, sourceEpoch);
+    assertFenced(client, "copy", sourceEpoch);
+
+    assertResolvesAppend(client, waitForResult(client.openWriter("copy", sourceEpoch + 1)));
+  }
+
+  /** A backup discards a change with a lower epoch, and restores the epoch and the offset. */
+  @RepeatedTest(2)
+  void changesOfARestoredLogNeverLowerItsEpochOrAdmitAStaleToken() {
+    PuffinClient client = restoreCluster();
+    long sourceEpoch = waitForResult(client.openWriter("log")).getEpoch();
+    importLog("copy", sourceEpoch, sourceEpoch - LAST_SOURCE_TOKEN);
+    ConsumerOptions options = ConsumerOptions.DEFAULT.withLogChanges(Duration.ofMillis(100));
+    EventConsumer consumer = waitForResult(client.openEventConsumer("feed", "copy", options));
+    consumer.assignSlot(EventConsumer.computeSlot("copy"), 1);
+    LogChange creation = pollChange(consumer);
+
+    waitForResult(waitForResult(client.openWriter("copy", sourceEpoch + 1)).deleteLog());
+
+    assertThat(pollChange(consumer).epoch()).isGreaterThan(creation.epoch());
+    importLog("second", creation.epoch(), creation.tokenOffset());
+    assertFenced(client, "second", LAST_SOURCE_TOKEN, sourceEpoch);
+    assertResolvesAppend(client, waitForResult(client.openWriter("second", LAST_SOURCE_TOKEN + 1)));
   }
 
   @RepeatedTest(2)
@@ -256,6 +290,18 @@ class RestoredClusterScenarioTest extends DirectClientScenario {
                     .setLastSourceEpochs(Map.of(name, lastSourceEpoch))
                     .setSourceTokenOffsets(Map.of(name, tokenOffset)));
     waitForResult(importer.openWriter(name));
+  }
+
+  private LogChange pollChange(EventConsumer consumer) {
+    long deadlineNanos = scheduler.getNowNanos() + TIMEOUT.toNanos();
+    while (scheduler.getNowNanos() < deadlineNanos) {
+      for (ConsumerEvent event : waitForResult(consumer.pollEvents(Duration.ofSeconds(1)))) {
+        if (event instanceof LogChange change) {
+          return change;
+        }
+      }
+    }
+    throw new AssertionError("The consumer has reported no change");
   }
 
   private void assertResolvesAppend(PuffinClient client, LogWriter writer) {

@@ -114,7 +114,7 @@ final class ChangeReporter {
       return false;
     }
     long timeMillis = observation.timeMillis;
-    if (Reservation.getLastEpoch(entry) > epoch) {
+    if (computeEpoch(entry) > epoch) {
       adoptEpoch(entry);
       addChange(Kind.OPENED, nextSequence, timeMillis);
     }
@@ -130,8 +130,13 @@ final class ChangeReporter {
   }
 
   private void adoptEpoch(MetadataEntry entry) {
-    epoch = Reservation.getLastEpoch(entry);
-    tokenOffset = entry.tokenOffset();
+    epoch = computeEpoch(entry);
+    tokenOffset = entry.tokenOffset() - Reservation.computeMargin(entry);
+  }
+
+  /** The epochs of a log's changes never decrease. A restore adds its own margin again. */
+  private static long computeEpoch(MetadataEntry entry) {
+    return Reservation.getLastEpoch(entry) - Reservation.computeMargin(entry);
   }
 
   private void addChange(Kind kind, long nextSequence, long timeMillis) {

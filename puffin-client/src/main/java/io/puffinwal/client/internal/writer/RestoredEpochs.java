@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.writer;
 
 import static io.puffinwal.protocol.metadatalog.Reservation.MIN_SKIP_EPOCH;
+import static io.puffinwal.protocol.metadatalog.Reservation.TOKEN_OFFSET_MARGIN;
 import static java.util.Objects.requireNonNullElse;
 
 import io.puffinwal.client.internal.cluster.ClientSettings;
@@ -26,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class RestoredEpochs {
   /** The count grows with the Unix time, so it covers the epochs that the source has skipped. */
   private static final long SKIPPED_EPOCHS_PER_MILLISECOND = 1024;
-
-  /** Exceeds the number of opens without a token that a source has had since its export. */
-  private static final long TOKEN_OFFSET_MARGIN = 1L << 32;
 
   /** The least distance from the source's last known epoch to a time-based epoch: 64 ms. */
   private static final long MIN_EPOCH_DISTANCE = 1L << 16;
@@ -109,7 +107,7 @@ final class RestoredEpochs {
             || isNew
             || (lastSourceEpoch != null
                 && (!donor.isDeleted() || firstSequence == next.epochStartSequence())))) {
-      return reserveSourceEpochs(next);
+      return reserveSourceEpochs(next, isNew);
     }
     long tokenOffset = donor.tokenOffset();
     if (token != null && token == next.epoch()) {
@@ -132,10 +130,12 @@ final class RestoredEpochs {
   }
 
   /** The log then refuses both its own earlier tokens and those of its source. */
-  private MetadataEntry reserveSourceEpochs(MetadataEntry next) {
+  private MetadataEntry reserveSourceEpochs(MetadataEntry next, boolean isNew) {
     long ownEpoch = Reservation.getLastEpoch(next);
     long sourceEpoch = requireNonNullElse(lastSourceEpoch, 0L);
-    long lastToken = Math.max(ownEpoch - next.tokenOffset(), sourceEpoch - sourceTokenOffset);
+    // The import's own epoch was no token. Without an offset, lastEpoch still covers it.
+    long ownToken = isNew ? 0 : ownEpoch - next.tokenOffset();
+    long lastToken = Math.max(ownToken, sourceEpoch - sourceTokenOffset);
     // Each later open without a token has raised the source's offset.
     long minOffset = sourceTokenOffset == 0 ? 0 : sourceTokenOffset + TOKEN_OFFSET_MARGIN;
     long tokenOffset = limitTokenOffset(Math.max(next.tokenOffset(), minOffset), lastToken);
