@@ -1,6 +1,5 @@
 package io.puffinwal.client;
 
-import io.puffinwal.client.internal.reader.TailPage;
 import java.util.List;
 
 /**
@@ -14,6 +13,12 @@ import java.util.List;
  * @param openTimeMillis the Unix time of that epoch's open, or 0 if it is unknown
  */
 public record RecordPosition(long endSequence, long epoch, long openTimeMillis) {
+  /** A page that knows the open of its last record. Only the client implements it. */
+  public interface DatedPage {
+    /** Returns the Unix time of that open, or 0 if it is unknown. */
+    long getOpenTimeMillis();
+  }
+
   /** Returns a position of which only the sequence can be verified. */
   public static RecordPosition ofSequence(long endSequence) {
     return new RecordPosition(endSequence, 0, 0);
@@ -28,6 +33,6 @@ public record RecordPosition(long endSequence, long epoch, long openTimeMillis) 
     return new RecordPosition(
         last.sequence() + 1,
         last.epoch(),
-        page instanceof TailPage tailPage ? tailPage.getOpenTimeMillis() : 0);
+        page instanceof DatedPage datedPage ? datedPage.getOpenTimeMillis() : 0);
   }
 }

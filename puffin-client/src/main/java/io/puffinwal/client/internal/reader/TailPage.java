@@ -8,7 +8,8 @@ import java.util.List;
 import java.util.RandomAccess;
 
 /** A page of a tail, with the time of the open that wrote its last record. Immutable. */
-public final class TailPage extends AbstractList<LogRecord> implements RandomAccess {
+final class TailPage extends AbstractList<LogRecord>
+    implements RandomAccess, RecordPosition.DatedPage {
   private final List<LogRecord> records;
   private final long openTimeMillis;
 
@@ -20,7 +21,7 @@ public final class TailPage extends AbstractList<LogRecord> implements RandomAcc
     openTimeMillis = listed.epoch() == last.epoch() ? listed.openTimeMillis() : 0;
   }
 
-  /** Returns 0 if the time is unknown. */
+  @Override
   public long getOpenTimeMillis() {
     return openTimeMillis;
   }
