@@ -10,6 +10,7 @@ import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 
 /** Members, coordinators and zones that fail, and outages that must move nothing. */
 class GroupFailoverTest extends GroupScenario {
@@ -448,6 +450,45 @@ class GroupFailoverTest extends GroupScenario {
     assertThat(first.listServedLogs()).isEmpty();
     second.kill();
     simulation.waitUntil(() -> first.listServedLogs().size() == 8);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void laterProcessRegainsItsNameAfterAPause() {
+    simulation.startGroup(3, LOG_NAMES);
+    SimulatedMember first = getOrdinaryMember();
+    SimulatedMember second = simulation.restartMember(first);
+    simulation.waitUntil(() -> second.listServedLogs().size() == 8);
+    second.process.pause();
+    simulation.waitUntil(() -> first.listServedLogs().size() == 8);
+
+    second.process.resume();
+    simulation.runMillis(60_000);
+
+    assertThat(first.listServedLogs()).isEmpty();
+    assertThat(second.listServedLogs()).hasSize(8);
+    // The order of the processes outlasts the deletion of their heartbeat log.
+    second.leave();
+    simulation.waitUntil(() -> !first.listServedLogs().isEmpty());
+    SimulatedMember third = simulation.restartMember(first);
+    simulation.waitUntil(() -> !third.listServedLogs().isEmpty());
+    assertThat(first.listServedLogs()).isEmpty();
+    first.kill();
+  }
+
+  /** The repetitions cover round trips from below to above the failure timeout. */
+  @RepeatedTest(12)
+  void failoverCompletesWhileTheCoordinatorIsSlow(RepetitionInfo repetition) {
+    simulation.startGroup(4, LOG_NAMES);
+    Host host = simulation.getCoordinator().process.getHost();
+    SimulatedMember victim = getOrdinaryMember();
+    Duration delay = Duration.ofMillis(150 + 100L * repetition.getCurrentRepetition());
+    simulation.cluster.getNetwork().setSendDelay(host, delay);
+    simulation.runMillis(15_000);
+
+    victim.kill();
+
+    assertThat(measureUntilServed()).as("delay=%s", delay).isLessThan(Duration.ofSeconds(30));
+    simulation.cluster.getNetwork().setSendDelay(host, Duration.ZERO);
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -159,10 +159,17 @@ final class Coordinator implements MemberMonitor.Listener {
       }
     } else if (member.incarnation() != context.self().incarnation()
         && monitor.findSilentRange(memberName, member.failureTimeoutNanos()) != null
-        && !tableWriter.isStalled(context.getHeartbeatIntervalNanos())) {
+        && !isUpdateOverdue()) {
       evictMember(memberName, "its heartbeats have stopped");
       publishChanges();
     }
+  }
+
+  /** Allows for this member's round trip. A wait above the failure timeout was an outage. */
+  private boolean isUpdateOverdue() {
+    long waitNanos = tableWriter.getLastWaitNanos();
+    long roundTripNanos = waitNanos > context.self().failureTimeoutNanos() ? 0 : waitNanos;
+    return tableWriter.isStalled(roundTripNanos + context.getHeartbeatIntervalNanos());
   }
 
   /** A coordinator that lags stops, and the others then elect one that evicts it. */

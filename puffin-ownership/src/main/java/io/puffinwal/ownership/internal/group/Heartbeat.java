@@ -9,8 +9,15 @@ import java.util.List;
  * The periodic message of a member. The fields are encoded in this order.
  *
  * @param tableSequence how far it has read the assignment log
+ * @param firstEpoch the epoch at which the process first opened its heartbeat log, which orders the
+ *     processes with one name. Release 0.4.0 does not write it, which reads as 0
  */
-record Heartbeat(MemberInfo member, MemberStatus status, List<Report> reports, long tableSequence) {
+record Heartbeat(
+    MemberInfo member,
+    MemberStatus status,
+    List<Report> reports,
+    long tableSequence,
+    long firstEpoch) {
   static final long TAG = 1;
 
   static Heartbeat decodeMessage(Message message) {
@@ -19,7 +26,8 @@ record Heartbeat(MemberInfo member, MemberStatus status, List<Report> reports, l
         MemberInfo.readFrom(decoder),
         MemberStatus.readFrom(decoder),
         decoder.readList(() -> Report.readFrom(decoder)),
-        decoder.readLong());
+        decoder.readLong(),
+        decoder.readTrailingLong());
   }
 
   Message encodeMessage() {
@@ -28,6 +36,7 @@ record Heartbeat(MemberInfo member, MemberStatus status, List<Report> reports, l
     status.writeTo(encoder);
     encoder.writeList(reports, report -> report.writeTo(encoder));
     encoder.writeLong(tableSequence);
+    encoder.writeLong(firstEpoch);
     return new Message(TAG, encoder.toByteArray());
   }
 }

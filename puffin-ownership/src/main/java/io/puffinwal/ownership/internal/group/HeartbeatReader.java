@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads the last heartbeat of a member, for a description of its group. Thread-safe. */
+/** Reads the last heartbeat of a member. Thread-safe. */
 public final class HeartbeatReader {
   /** The content and the timestamp of a heartbeat. */
-  public record Result(MemberStatus status, Instant time) {}
+  public record Result(MemberStatus status, long firstEpoch, Instant time) {}
 
   private static final int RECORD_COUNT = 4;
   private static final int PAGE_BYTES = 2 << 20;
@@ -50,9 +50,11 @@ public final class HeartbeatReader {
     for (LogRecord record : records) {
       Message message = assembler.addRecord(record.payload());
       if (message != null && message.tag() == Heartbeat.TAG) {
+        Heartbeat heartbeat = Heartbeat.decodeMessage(message);
         result =
             new Result(
-                Heartbeat.decodeMessage(message).status(),
+                heartbeat.status(),
+                heartbeat.firstEpoch(),
                 Instant.ofEpochMilli(record.timestampMillis()));
       }
     }

@@ -45,6 +45,7 @@ final class HeartbeatWriter {
   private final Listener listener;
   private @Nullable Session session;
   private boolean hasOpened;
+  private long firstEpoch;
   private long lastTickNanos;
   private boolean isStalled;
 
@@ -63,11 +64,17 @@ final class HeartbeatWriter {
         context.client().openWriter(logName),
         writer -> {
           lastTickNanos = hasOpened ? lastTickNanos : scope.getNanoTime();
+          firstEpoch = hasOpened ? firstEpoch : writer.getEpoch();
           hasOpened = true;
           session = new Session(writer);
           session.start();
         },
         this::handleOpenFailure);
+  }
+
+  /** See {@link Heartbeat#firstEpoch}. */
+  long getFirstEpoch() {
+    return firstEpoch;
   }
 
   /** Sends a heartbeat before the next periodic one if it has news for the coordinator. */
@@ -96,8 +103,14 @@ final class HeartbeatWriter {
     }
   }
 
+  /**
+   * A slow member's ticks are whole intervals apart. A gap of exactly the failure timeout causes no
+   * election, so it must not suspend a coordinator's evictions either.
+   */
   private void checkStall() {
-    if (!isStalled && scope.getNanoTime() - lastTickNanos > context.self().failureTimeoutNanos()) {
+    long maxGapNanos =
+        context.self().failureTimeoutNanos() + context.getHeartbeatIntervalNanos() / 2;
+    if (!isStalled && scope.getNanoTime() - lastTickNanos > maxGapNanos) {
       isStalled = true;
       listener.handleStall();
     }
@@ -134,17 +147,11 @@ final class HeartbeatWriter {
           long endSequence = range.endSequenceExclusive();
           if (endSequence == previousEndSequence) {
             start();
-            return;
+          } else if (previousEndSequence < 0) {
+            scope.schedule(context.self().failureTimeoutNanos(), () -> reopenIfUnused(endSequence));
+          } else {
+            reopenIfLater(endSequence);
           }
-          if (previousEndSequence >= 0) {
-            LOG.error(
-                "Another process uses this member's name, so this one owns nothing until that one stops: log={}",
-                logName);
-            listener.handleForeignHeartbeat();
-          }
-          scope.schedule(
-              previousEndSequence < 0 ? context.self().failureTimeoutNanos() : MAX_GRACE_NANOS,
-              () -> reopenIfUnused(endSequence));
         },
         failure -> {
           if (failure instanceof LogNotFoundException || failure instanceof ClosedException) {
@@ -153,6 +160,27 @@ final class HeartbeatWriter {
             scope.schedule(context.self().failureTimeoutNanos(), () -> reopenIfUnused(-1));
           }
         });
+  }
+
+  /** An earlier process takes the name back while this one is paused or cut off. */
+  private void reopenIfLater(long endSequence) {
+    scope.handleResult(
+        HeartbeatReader.readLastHeartbeat(context.client().openReader(logName)),
+        heartbeat -> {
+          long otherEpoch = heartbeat.map(HeartbeatReader.Result::firstEpoch).orElse(0L);
+          if (otherEpoch > 0 && otherEpoch < firstEpoch) {
+            start();
+            return;
+          }
+          LOG.error(
+              "Another process uses this member's name, so this one owns nothing until that one stops: log={}",
+              logName);
+          listener.handleForeignHeartbeat();
+          scope.schedule(MAX_GRACE_NANOS, () -> reopenIfUnused(endSequence));
+        },
+        failure ->
+            scope.schedule(
+                context.self().failureTimeoutNanos(), () -> reopenIfUnused(endSequence)));
   }
 
   /** The use of one writer. */

@@ -143,7 +143,8 @@ public final class Membership implements HeartbeatWriter.Listener {
         context.self().withLeaving(isLeaving),
         status,
         workers.createReports(),
-        Math.max(0, tableFollower.getFollower().getNextSequence()));
+        Math.max(0, tableFollower.getFollower().getNextSequence()),
+        heartbeats.getFirstEpoch());
   }
 
   @Override

@@ -18,6 +18,9 @@ final class SilenceDetector {
    */
   private static final int RECONNECTED_TICK_COUNT = 5;
 
+  /** A query takes up to this many round trips, whereas a heartbeat takes one. */
+  private static final int QUERY_ROUND_TRIP_COUNT = 4;
+
   private final GroupContext context;
   private final MessageFollower follower;
   private final Runnable onConfirmation;
@@ -25,6 +28,11 @@ final class SilenceDetector {
 
   /** The log's end at the last tick. */
   private long tickSequence;
+
+  private long lastTickNanos;
+
+  /** The time between the last two ticks, which grows with this member's round trip. */
+  private long tickGapNanos;
 
   /** The ticks since the last outage before which the log had grown. */
   private long activeTickCount;
@@ -45,6 +53,7 @@ final class SilenceDetector {
     this.follower = follower;
     this.onConfirmation = onConfirmation;
     observedSequence = follower.getNextSequence();
+    lastTickNanos = context.scope().getNanoTime();
   }
 
   /** Returns the log's range if it has not changed for at least {@code minSilenceNanos}. */
@@ -59,6 +68,8 @@ final class SilenceDetector {
    * @param timeoutNanos the other member's failure timeout
    */
   void handleTick(GracePhase gracePhase, long timeoutNanos) {
+    tickGapNanos = context.scope().getNanoTime() - lastTickNanos;
+    lastTickNanos += tickGapNanos;
     if (gracePhase == GracePhase.STARTED) {
       activeTickCount = 0;
     } else if (follower.getNextSequence() != tickSequence) {
@@ -95,13 +106,16 @@ final class SilenceDetector {
     observeRecords();
     long startNanos = context.scope().getNanoTime();
     long startSilenceNanos = silenceNanos;
+    long timeoutNanos = context.self().failureTimeoutNanos();
+    long outageNanos =
+        Math.max(timeoutNanos, QUERY_ROUND_TRIP_COUNT * Math.min(tickGapNanos, timeoutNanos));
     long startResetCount = resetCount;
     follower.queryRange(
         result -> {
           isQuerying = false;
           observeRecords();
           long durationNanos = context.scope().getNanoTime() - startNanos;
-          if (durationNanos > context.self().failureTimeoutNanos()) {
+          if (durationNanos > outageNanos) {
             // The log was unavailable, so its writer could not append either.
             resetSilence(Math.min(durationNanos, HeartbeatWriter.MAX_GRACE_NANOS));
           } else if (range != null && !range.equals(result)) {

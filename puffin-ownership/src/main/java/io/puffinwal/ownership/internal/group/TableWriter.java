@@ -28,6 +28,7 @@ final class TableWriter {
   private long bytesUntilCheckpoint;
   private int pendingCount;
   private long lastProgressNanos;
+  private long lastWaitNanos;
 
   TableWriter(
       TaskScope scope,
@@ -44,6 +45,11 @@ final class TableWriter {
   /** Returns true if no update has committed for {@code timeoutNanos} although one is pending. */
   boolean isStalled(long timeoutNanos) {
     return pendingCount > 0 && scope.getNanoTime() - lastProgressNanos > timeoutNanos;
+  }
+
+  /** Returns the time without a commit that preceded the last one. */
+  long getLastWaitNanos() {
+    return lastWaitNanos;
   }
 
   void writeChanges() {
@@ -76,6 +82,7 @@ final class TableWriter {
         commit,
         sequence -> {
           pendingCount--;
+          lastWaitNanos = scope.getNanoTime() - lastProgressNanos;
           lastProgressNanos = scope.getNanoTime();
           if (isCheckpoint) {
             scope.schedule(TRUNCATION_DELAY_NANOS, () -> truncateLog(sequence));

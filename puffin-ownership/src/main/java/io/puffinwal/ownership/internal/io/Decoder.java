@@ -22,6 +22,11 @@ public final class Decoder {
     return offset;
   }
 
+  /** Reads a field that an earlier release does not write, and returns 0 if it is absent. */
+  public long readTrailingLong() {
+    return offset == bytes.length ? 0 : readLong();
+  }
+
   public long readLong() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && offset < bytes.length; shift += 7) {

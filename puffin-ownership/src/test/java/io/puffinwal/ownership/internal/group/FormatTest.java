@@ -29,13 +29,18 @@ class FormatTest {
             MEMBER,
             new MemberStatus(3, 2, 1, List.of("l")),
             List.of(new Report(Report.Kind.FENCED, -1, 5, 6)),
-            7);
-    String hex = MEMBER_HEX + "03020101016c" + "0102" + "ffffffffffffffffff01" + "0506" + "07";
+            7,
+            8);
+    String hex040 = MEMBER_HEX + "03020101016c" + "0102" + "ffffffffffffffffff01" + "0506" + "07";
+    String hex = hex040 + "08";
 
     assertThat(HexFormat.of().formatHex(heartbeat.encodeMessage().body())).isEqualTo(hex);
-    assertThat(Heartbeat.decodeMessage(readRecord("817f" + "01" + "2200" + hex + "00")))
+    assertThat(Heartbeat.decodeMessage(readRecord("817f" + "01" + "2300" + hex + "00")))
         .as("with a trailing field")
         .isEqualTo(heartbeat);
+    assertThat(Heartbeat.decodeMessage(new Message(Heartbeat.TAG, HexFormat.of().parseHex(hex040))))
+        .as("of release 0.4.0")
+        .isEqualTo(new Heartbeat(MEMBER, heartbeat.status(), heartbeat.reports(), 7, 0));
   }
 
   @Test
