@@ -8,10 +8,12 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.ownership.internal.io.PageSubscriber;
+import io.puffinwal.ownership.internal.io.SerialExecutor;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +28,21 @@ final class LogFollower<S extends LogState> {
 
   private final LogHost<S> host;
   private final String logName;
+  private final SerialExecutor serial;
   private final TaskScope scope;
   private final Consumer<Throwable> onFailure;
   private @Nullable LogReplica<S> replica;
+
+  /** True from the call of the store until the creation of the replica. */
   private boolean isLoading;
+
+  /** True while the default store reads the snapshot from the cluster. */
+  private boolean isReadingSnapshot;
+
+  private volatile @Nullable CompletableFuture<Boolean> loadTask;
+
+  /** Identifies the latest {@link #watchReads}, which replaces the earlier ones. */
+  private long watchCount;
 
   /** The truncation point that made the snapshot be loaded again, or 0. */
   private long requiredSequence;
@@ -42,9 +55,15 @@ final class LogFollower<S extends LogState> {
   private long catchUpSequence;
   private long readBytes;
 
-  LogFollower(LogHost<S> host, String logName, TaskScope parent, Consumer<Throwable> onFailure) {
+  LogFollower(
+      LogHost<S> host,
+      String logName,
+      SerialExecutor serial,
+      TaskScope parent,
+      Consumer<Throwable> onFailure) {
     this.host = host;
     this.logName = logName;
+    this.serial = serial;
     this.onFailure = onFailure;
     scope = parent.createChild();
   }
@@ -107,13 +126,14 @@ final class LogFollower<S extends LogState> {
   void stop() {
     scope.close();
     cancelStream();
+    finishLoadTask();
   }
 
   void closeReplica() {
     LogReplica<S> closed = replica;
     replica = null;
     if (closed != null) {
-      closed.getState().close();
+      serial.invokeCallback(closed.getState()::close);
     }
   }
 
@@ -143,22 +163,28 @@ final class LogFollower<S extends LogState> {
       if (scope.isClosed()) {
         subscriber.cancel();
       }
+      watchReads();
     }
   }
 
   /**
    * The client's timeout starts only in a read's turn, so a process that can read nothing would
-   * spend one timeout on each of its logs.
+   * spend one timeout on each of its logs. Each read restarts this timeout, so that it includes
+   * neither a custom store nor the application's load.
    */
   private void watchReads() {
+    if (writer == null) {
+      return;
+    }
+    long watchId = ++watchCount;
     long pageCount = host.countReadPages();
     scope.schedule(
         REPLAY_TIMEOUT.toNanos(),
         () -> {
-          boolean isReading =
-              stream != null
-                  || (isLoading && host.settings.snapshotStore() instanceof LogSnapshotStore);
-          if (!isReading || host.countReadPages() > pageCount) {
+          if (watchId != watchCount || (stream == null && !isReadingSnapshot)) {
+            return;
+          }
+          if (host.countReadPages() > pageCount) {
             watchReads();
           } else {
             onFailure.accept(
@@ -187,14 +213,33 @@ final class LogFollower<S extends LogState> {
     if (isLoading) {
       return;
     }
+    host.blockedCallbacks.checkLog(logName);
     isLoading = true;
+    isReadingSnapshot = host.settings.snapshotStore() instanceof LogSnapshotStore;
+    watchReads();
     scope.handleResult(
-        host.callStore(() -> host.settings.snapshotStore().loadSnapshot(logName)),
-        this::createReplica,
+        host.loadSnapshot(logName),
+        this::submitLoadTask,
         failure -> {
           isLoading = false;
+          isReadingSnapshot = false;
           retryIfUnavailable(failure, this::advance);
         });
+  }
+
+  private void submitLoadTask(Optional<Snapshot> snapshot) {
+    isReadingSnapshot = false;
+    loadTask = host.loadLimiter.submitTask(() -> scope.execute(() -> createReplica(snapshot)));
+    if (scope.isClosed()) {
+      finishLoadTask();
+    }
+  }
+
+  private void finishLoadTask() {
+    CompletableFuture<Boolean> task = loadTask;
+    if (task != null) {
+      task.complete(true);
+    }
   }
 
   private void createReplica(Optional<Snapshot> snapshot) {
@@ -206,12 +251,17 @@ final class LogFollower<S extends LogState> {
                   + " Restore the snapshot, or save one with SnapshotStore.saveSnapshot.")
               .formatted(logName, requiredSequence, endSequence));
     }
-    LogReplica<S> created =
-        new LogReplica<>(
-            requireNonNull(
-                host.settings.stateFactory().apply(logName), "stateFactory returned null"));
-    replica = created;
+    // A state that the factory returns after the worker's end is closed too.
+    serial.invokeCallback(
+        () ->
+            replica =
+                new LogReplica<>(
+                    requireNonNull(
+                        host.settings.stateFactory().apply(logName), "stateFactory returned null"),
+                    serial));
+    LogReplica<S> created = requireNonNull(replica);
     snapshot.ifPresent(created::loadSnapshot);
+    finishLoadTask();
     readBytes += created.getSnapshotBytes();
     advance();
   }

@@ -9,27 +9,36 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The workers of one member's logs, and what they share. Its fields are thread-safe. */
 final class LogHost<S extends LogState> implements Worker.Factory {
+  /**
+   * The threads that run application code.
+   *
+   * @param callbackThreadCount the assumed number of threads of {@code callbacks}
+   * @param abandonedCalls fails the futures of a blocked log, and so runs their stages
+   */
+  record Executors(
+      Executor callbacks, int callbackThreadCount, Executor storeCalls, Executor abandonedCalls) {}
+
   /** The application's choices. */
   record Settings<S>(
       Function<String, S> stateFactory,
       SnapshotStore snapshotStore,
       long snapshotIntervalBytes,
-      Executor executor,
+      Executors executors,
       Duration callbackTimeout) {}
 
-  static final Duration STORE_TIMEOUT = Duration.ofMinutes(5);
+  /** A load that blocks delays the others by at most this. */
+  private static final Duration LOAD_PERMIT_TIMEOUT = Duration.ofSeconds(5);
+
   private static final int CHECKS_PER_CALLBACK_TIMEOUT = 8;
 
   final PuffinClient client;
@@ -38,6 +47,14 @@ final class LogHost<S extends LogState> implements Worker.Factory {
   final Map<String, ServedLog<S>> servedLogByName = new ConcurrentHashMap<>();
 
   final StandbyPacer standbyPacer;
+
+  /** Leaves half of the callback threads to the served logs while many states are being loaded. */
+  final TaskLimiter loadLimiter;
+
+  final BlockedCalls blockedCallbacks;
+
+  /** The logs whose last {@code writeSnapshot} on this member has exceeded the callback timeout. */
+  final Set<String> timedOutSnapshotLogs = ConcurrentHashMap.newKeySet();
 
   /** Bounds the memory of the snapshots that are being saved. */
   final TaskLimiter snapshotLimiter;
@@ -53,6 +70,8 @@ final class LogHost<S extends LogState> implements Worker.Factory {
   final LongAdder snapshotCount = new LongAdder();
   final LongAdder snapshotFailureCount = new LongAdder();
 
+  private final StoreCaller storeCaller;
+
   // Confined to the loop.
   private final TaskScope scope;
   private final Set<LogWorker<S>> workers = new LinkedHashSet<>();
@@ -65,8 +84,12 @@ final class LogHost<S extends LogState> implements Worker.Factory {
     this.settings = settings;
     scope = new TaskScope(loop, loop);
     standbyPacer = new StandbyPacer(loop);
-    snapshotLimiter = new TaskLimiter(loop, 4, STORE_TIMEOUT);
-    smallSnapshotLimiter = new TaskLimiter(loop, 32, STORE_TIMEOUT);
+    loadLimiter =
+        new TaskLimiter(loop, settings.executors().callbackThreadCount() / 2, LOAD_PERMIT_TIMEOUT);
+    blockedCallbacks = new BlockedCalls(loop);
+    storeCaller = new StoreCaller(scope, settings.executors().storeCalls());
+    snapshotLimiter = new TaskLimiter(loop, 4, StoreCaller.TIMEOUT);
+    smallSnapshotLimiter = new TaskLimiter(loop, 32, StoreCaller.TIMEOUT);
     snapshotMonitor = new SnapshotMonitor(scope);
     // Counting checks instead of time ignores a pause of the whole process.
     scope.schedulePeriodically(
@@ -112,27 +135,20 @@ final class LogHost<S extends LogState> implements Worker.Factory {
   CompletableFuture<Boolean> saveSnapshot(String logName, Snapshot snapshot) {
     SnapshotStore store = settings.snapshotStore();
     if (store instanceof LogSnapshotStore logStore) {
-      return callStore(() -> logStore.trySaveSnapshot(logName, snapshot));
+      return storeCaller.callStore(logName, () -> logStore.trySaveSnapshot(logName, snapshot));
     }
     SnapshotIdentity identity = SnapshotIdentity.ofSnapshot(snapshot);
-    return callStore(() -> store.saveSnapshot(logName, snapshot))
-        .thenCompose(saved -> callStore(() -> store.loadSnapshot(logName)))
+    return storeCaller
+        .callStore(logName, () -> store.saveSnapshot(logName, snapshot))
+        .thenCompose(saved -> loadSnapshot(logName))
         .thenApplyAsync(
-            stored -> stored.filter(identity::matchesSnapshot).isPresent(), settings.executor());
+            stored -> stored.filter(identity::matchesSnapshot).isPresent(),
+            settings.executors().storeCalls());
   }
 
-  /** Calls the snapshot store, which is application code and may block. Thread-safe. */
-  <T extends @Nullable Object> CompletableFuture<T> callStore(Supplier<CompletableFuture<T>> call) {
-    CompletableFuture<T> result =
-        CompletableFuture.completedFuture(call)
-            .thenComposeAsync(Supplier::get, settings.executor());
-    GroupLoop.Timer timer =
-        scope.schedule(
-            STORE_TIMEOUT.toNanos(),
-            () ->
-                result.completeExceptionally(
-                    new TimeoutException("Snapshot store timed out: timeout=" + STORE_TIMEOUT)));
-    return result.whenComplete((value, failure) -> timer.cancel());
+  /** Thread-safe. */
+  CompletableFuture<Optional<Snapshot>> loadSnapshot(String logName) {
+    return storeCaller.callStore(logName, () -> settings.snapshotStore().loadSnapshot(logName));
   }
 
   private void checkEnd() {

@@ -3,7 +3,7 @@ package io.puffinwal.ownership;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.RecordPosition;
-import java.io.ByteArrayInputStream;
+import io.puffinwal.ownership.internal.io.SerialExecutor;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -21,6 +21,7 @@ final class LogReplica<S extends LogState> {
   private static final int MAX_POSITION_COUNT = 256;
 
   private final S state;
+  private final SerialExecutor serial;
 
   /**
    * The last position of each open that the snapshot or a page has ended with. The latest is not
@@ -34,8 +35,9 @@ final class LogReplica<S extends LogState> {
   private long maxRecordBytes;
   private long appliedBytes;
 
-  LogReplica(S state) {
+  LogReplica(S state, SerialExecutor serial) {
     this.state = state;
+    this.serial = serial;
   }
 
   S getState() {
@@ -71,20 +73,32 @@ final class LogReplica<S extends LogState> {
   }
 
   void loadSnapshot(Snapshot snapshot) {
-    try {
-      state.loadSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.state())));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    var input =
+        new DataInputStream(SnapshotStreams.createInput(snapshot.state(), serial::recordProgress));
+    serial.invokeCallback(
+        () -> {
+          try {
+            state.loadSnapshot(input);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
     nextSequence = snapshot.endSequence();
     snapshotEndSequence = nextSequence;
     snapshotBytes = snapshot.state().length;
     addPosition(snapshot.getPosition());
   }
 
-  Snapshot createSnapshot(LogWriter writer) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    state.writeSnapshot(new DataOutputStream(bytes));
+  Snapshot createSnapshot(LogWriter writer) {
+    ByteArrayOutputStream bytes = SnapshotStreams.createOutput(serial::recordProgress);
+    serial.invokeCallback(
+        () -> {
+          try {
+            state.writeSnapshot(new DataOutputStream(bytes));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
     return new Snapshot(
         writer.getPosition(nextSequence), bytes.toByteArray(), writer.getLastTimestampMillis());
   }
@@ -111,7 +125,7 @@ final class LogReplica<S extends LogState> {
           "Record is out of order: sequence=%d expectedSequence=%d"
               .formatted(sequence, nextSequence));
     }
-    state.applyRecord(sequence, payload);
+    serial.invokeCallback(() -> state.applyRecord(sequence, payload));
     nextSequence++;
     maxRecordBytes = Math.max(maxRecordBytes, payload.length + RECORD_OVERHEAD_BYTES);
     appliedBytes += payload.length + RECORD_OVERHEAD_BYTES;

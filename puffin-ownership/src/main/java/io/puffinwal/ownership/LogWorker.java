@@ -9,6 +9,7 @@ import io.puffinwal.ownership.internal.io.SerialExecutor;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +44,9 @@ final class LogWorker<S extends LogState> implements Worker {
     this.host = host;
     this.logName = logName;
     this.listener = listener;
-    serial = new SerialExecutor(host.settings.executor(), this::handleFailure);
+    serial = new SerialExecutor(host.settings.executors().callbacks(), this::handleFailure);
     scope = new TaskScope(host.loop, serial);
-    follower = new LogFollower<>(host, logName, scope, this::handleWriterFailure);
+    follower = new LogFollower<>(host, logName, serial, scope, this::handleWriterFailure);
     snapshotPhase = host.loop.getRandom().nextDouble();
   }
 
@@ -101,20 +102,38 @@ final class LogWorker<S extends LogState> implements Worker {
     }
   }
 
-  /** Abandons the state if no task has finished during {@code maxCheckCount} calls. */
+  /** Abandons the state if its tasks have made no progress during {@code maxCheckCount} calls. */
   void checkProgress(int maxCheckCount) {
+    Executor executor = host.settings.executors().abandonedCalls();
     if (serial.countStalledChecks() == maxCheckCount) {
-      handleFailure(
-          new TimeoutException(
-              "A callback has blocked, or the callback executor has no thread: log=%s callbackTimeout=%s"
-                  .formatted(logName, host.settings.callbackTimeout())));
-      ServedLog<S> served = servedLog;
-      if (served != null) {
-        served.abandonCalls();
-      }
-      serial.interruptTask();
-      host.removeWorker(this);
+      abandonState(executor);
+      return;
     }
+    ServedLog<S> served = servedLog;
+    if (served != null) {
+      served.expireRequests(maxCheckCount, executor);
+    }
+  }
+
+  private void abandonState(Executor executor) {
+    SnapshotScheduler<S> scheduler = snapshots;
+    if (scheduler != null) {
+      scheduler.handleCallbackTimeout();
+    }
+    handleFailure(
+        new TimeoutException(
+            "A callback has blocked, or the callback executor has no thread: log=%s callbackTimeout=%s"
+                .formatted(logName, host.settings.callbackTimeout())));
+    ServedLog<S> served = servedLog;
+    if (served != null) {
+      served.abandonCalls(executor);
+    }
+    if (serial.interruptTask()) {
+      host.blockedCallbacks.addCall(logName);
+      // This task follows the state's last callback.
+      serial.execute(() -> host.blockedCallbacks.removeCall(logName));
+    }
+    host.removeWorker(this);
   }
 
   private void handleOpen(LogWriter openedWriter) {
@@ -132,9 +151,15 @@ final class LogWorker<S extends LogState> implements Worker {
     snapshots = scheduler;
     ServedLog<S> served =
         new ServedLog<>(openedWriter, replica, serial, scope, scheduler::checkThreshold);
-    servedLog = served;
-    // Requests that startServing causes wait for this task, and must not be refused.
-    host.servedLogByName.put(logName, served);
+    synchronized (this) {
+      // The entry may already be that of the log's next worker.
+      if (hasEnded.get()) {
+        return;
+      }
+      // Requests that startServing causes wait for this task, and must not be refused.
+      host.servedLogByName.put(logName, served);
+      servedLog = served;
+    }
     served.startState();
     host.takeoverCount.increment();
     listener.handleServing();
@@ -167,10 +192,13 @@ final class LogWorker<S extends LogState> implements Worker {
 
   /** Stops everything but the last callbacks. Only the first call runs {@code report}. */
   private void end(Runnable report) {
-    if (hasEnded.getAndSet(true)) {
-      return;
+    synchronized (this) {
+      if (hasEnded.getAndSet(true)) {
+        return;
+      }
     }
     scope.close();
+    serial.abortCallbacks();
     follower.stop();
     finishStandbyTask();
     ServedLog<S> blockedLog = servedLog;

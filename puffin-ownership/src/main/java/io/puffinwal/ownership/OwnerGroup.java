@@ -100,7 +100,8 @@ public final class OwnerGroup<S extends LogState> implements AutoCloseable {
    *     Once an append of the request has committed or may commit, an {@link
    *     OutcomeUnknownException} for its first append replaces {@code NotOwnerException}, {@code
    *     AppendRejectedException} and {@code BackpressureException}, even if the handler throws
-   *     them. Like an append, the request stays pending while no majority of zones is reachable.
+   *     them. A request that has appended stays pending while no majority of zones is reachable.
+   *     Any other fails with {@code UnavailableException} after the client's operation timeout.
    */
   public <T extends @Nullable Object> CompletableFuture<T> submitRequest(
       String logName, RequestHandler<S, T> handler) {
@@ -156,7 +157,7 @@ public final class OwnerGroup<S extends LogState> implements AutoCloseable {
    */
   public CompletableFuture<Throwable> waitForTermination() {
     // The application's stages must not run on the loop.
-    return termination.thenApplyAsync(cause -> cause, host.settings.executor());
+    return termination.thenApplyAsync(cause -> cause, host.settings.executors().callbacks());
   }
 
   /**

@@ -39,6 +39,8 @@ public final class OwnerGroupBuilder<S extends LogState> {
   private static final Duration WARM_UP_OVERRUN = Duration.ofSeconds(1);
 
   private static final int MIN_CALLBACK_THREAD_COUNT = 16;
+  private static final int MAX_BLOCKED_CALLBACK_COUNT = 1024;
+  private static final int MAX_BLOCKED_STORE_CALL_COUNT = 128;
 
   private final PuffinClient client;
   private final GroupLogNames names;
@@ -161,7 +163,8 @@ public final class OwnerGroupBuilder<S extends LogState> {
 
   /**
    * Sets how long a log's callbacks may make no progress. After that the callback is interrupted,
-   * and the log moves to another member. The default is 30 s.
+   * and the log moves to another member. The return of a callback is progress, and so is each use
+   * of a snapshot's stream. The default is 30 s.
    */
   public OwnerGroupBuilder<S> setCallbackTimeout(Duration timeout) {
     callbackTimeout = checkDuration("callbackTimeout", timeout, MIN_TIMEOUT);
@@ -171,7 +174,7 @@ public final class OwnerGroupBuilder<S extends LogState> {
   /**
    * Sets the executor of all callbacks and requests. It must accept every task, and run none on the
    * submitting thread. The default adds a thread whenever a task has waited 0.5 ms, up to two per
-   * processor or 16, whichever is greater.
+   * processor or 16, whichever is greater. It also replaces up to 1,024 blocked threads.
    */
   public OwnerGroupBuilder<S> setCallbackExecutor(Executor executor) {
     callbackExecutor = requireNonNull(executor);
@@ -188,27 +191,31 @@ public final class OwnerGroupBuilder<S extends LogState> {
    */
   public CompletableFuture<OwnerGroup<S>> joinGroup() {
     ThreadedLoop loop = new ThreadedLoop("puffin-group-" + names.groupName());
-    return startMember(
-        loop,
-        callbackExecutor == null ? createCallbackExecutor(loop) : callbackExecutor,
-        loop.getFatalError(),
-        warmUpDuration);
+    return startMember(loop, createExecutors(loop), loop.getFatalError(), warmUpDuration);
   }
 
   /** For simulation: like {@link #joinGroup}, without threads of its own or a warm-up. */
   public CompletableFuture<OwnerGroup<S>> joinGroupOnLoop(GroupLoop loop) {
     return startMember(
         loop,
-        callbackExecutor == null ? loop : callbackExecutor,
+        new LogHost.Executors(
+            callbackExecutor == null ? loop : callbackExecutor,
+            MIN_CALLBACK_THREAD_COUNT,
+            loop,
+            loop),
         new CompletableFuture<>(),
         Duration.ZERO);
   }
 
   private CompletableFuture<OwnerGroup<S>> startMember(
-      GroupLoop loop, Executor executor, CompletableFuture<Throwable> fatalError, Duration warmUp) {
+      GroupLoop loop,
+      LogHost.Executors executors,
+      CompletableFuture<Throwable> fatalError,
+      Duration warmUp) {
     if (logs == null) {
       throw new IllegalStateException("Call setLogNames before joining the group.");
     }
+    Executor executor = executors.callbacks();
     String defaultName =
         address.isEmpty() ? "member-%016x".formatted(loop.getRandom().nextLong()) : address;
     MemberSettings settings =
@@ -232,7 +239,7 @@ public final class OwnerGroupBuilder<S extends LogState> {
                     check -> loop.schedule(SnapshotSave.CHECK_INTERVAL.toNanos(), check))
                 : snapshotStore,
             snapshotIntervalBytes,
-            executor,
+            executors,
             callbackTimeout);
     CompletableFuture<OwnerGroup<S>> result = new SerialExecutor.CallbackFuture<>();
     Runnable start =
@@ -277,14 +284,20 @@ public final class OwnerGroupBuilder<S extends LogState> {
         .completeOnTimeout(false, duration.plus(WARM_UP_OVERRUN).toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /** Each log has at most one task in the queue. Idle threads exit, so it needs no shutdown. */
-  private Executor createCallbackExecutor(GroupLoop loop) {
+  /** Each log has few tasks in a queue. Idle threads exit, so they need no shutdown. */
+  private LogHost.Executors createExecutors(GroupLoop loop) {
     int threadCount =
         Math.max(MIN_CALLBACK_THREAD_COUNT, 2 * Runtime.getRuntime().availableProcessors());
     Executor threads =
         Executors.newCachedThreadPool(
             ThreadedLoop.createThreadFactory("puffin-group-callback-" + names.groupName()));
-    return new CallbackPool(loop, threads, threadCount);
+    return new LogHost.Executors(
+        callbackExecutor == null
+            ? new CallbackPool(loop, threads, threadCount, MAX_BLOCKED_CALLBACK_COUNT)
+            : callbackExecutor,
+        threadCount,
+        new CallbackPool(loop, threads, threadCount, MAX_BLOCKED_STORE_CALL_COUNT),
+        new CallbackPool(loop, threads, threadCount, MAX_BLOCKED_CALLBACK_COUNT));
   }
 
   static Duration checkDuration(String parameterName, Duration value, Duration minValue) {

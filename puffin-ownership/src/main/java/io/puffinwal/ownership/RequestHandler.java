@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 public interface RequestHandler<S extends LogState, T extends @Nullable Object> {
   /**
    * Reads {@code state}, appends to {@code log}, or both. It must not block. The state has every
-   * committed record, but not those of requests whose appends are still pending. An exception fails
-   * only this request.
+   * committed record, but not those of requests whose appends are still pending. Whatever it throws
+   * fails only this request.
    *
    * <p>Append only through {@code log}, which tracks whether this request may have taken effect.
    * Separate appends are not atomic; use {@link OwnedLog#appendBatch} for that.

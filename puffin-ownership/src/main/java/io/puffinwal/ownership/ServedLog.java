@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   private final TaskScope scope;
   private final Runnable onApplied;
 
+  /** Set before a blocked handler is interrupted, whose result is then no response. */
+  private volatile boolean isAbandoned;
+
   // Confined to the serial executor.
   private boolean isStateServing;
 
@@ -59,9 +63,15 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   /** The end of the appends that have committed in this ownership. */
   private long committedEndSequence;
 
-  // Guarded by this. Each future maps to its failure in case a callback blocks.
-  private final Map<CompletableFuture<?>, Supplier<Throwable>> requests = new LinkedHashMap<>();
+  // Guarded by this.
+  private final PendingRequests requests = new PendingRequests();
+
+  /** Each future maps to its failure in case a callback blocks. */
   private final Map<CompletableFuture<?>, Supplier<Throwable>> writerCalls = new LinkedHashMap<>();
+
+  /** True if an append or a verification has ended since the last {@link #expireRequests}. */
+  private boolean hasWriterProgressed;
+
   private long acceptedEndSequence;
   private boolean acceptsRequests = true;
   private boolean acceptsWriterCalls = true;
@@ -125,7 +135,7 @@ final class ServedLog<S extends LogState> implements OwnedLog {
           throw new AppendRejectedException(
               new ClosedException("The request has already failed: log=" + getName()));
         }
-        checkPendingCount(writerCalls);
+        checkPendingCount(writerCalls.size());
         long sequence =
             append.applyAsLong(
                 (appended, failure) ->
@@ -163,8 +173,8 @@ final class ServedLog<S extends LogState> implements OwnedLog {
       if (!acceptsRequests || scope.isClosed()) {
         return CompletableFuture.failedFuture(new NotOwnerException(getName()));
       }
-      checkPendingCount(requests);
-      requests.put(response, this::createAbandonedFailure);
+      checkPendingCount(requests.getCount());
+      requests.addRequest(response);
     }
     serial.execute(() -> runRequest(handler, response));
     return response;
@@ -172,7 +182,7 @@ final class ServedLog<S extends LogState> implements OwnedLog {
 
   void startState() {
     isStateServing = true;
-    replica.getState().startServing(this);
+    serial.invokeCallback(() -> replica.getState().startServing(this));
   }
 
   void stopState() {
@@ -209,15 +219,42 @@ final class ServedLog<S extends LogState> implements OwnedLog {
         });
   }
 
-  /** Fails the pending calls, because the tasks that would complete them are blocked. */
-  void abandonCalls() {
+  /** Fails the pending calls on {@code executor}, because the log's own tasks are blocked. */
+  void abandonCalls(Executor executor) {
+    isAbandoned = true;
     Map<CompletableFuture<?>, Supplier<Throwable>> abandoned = new LinkedHashMap<>();
     synchronized (this) {
       acceptsWriterCalls = false;
-      abandoned.putAll(requests);
+      requests
+          .listResponses()
+          .forEach(response -> abandoned.put(response, this::createAbandonedFailure));
       abandoned.putAll(writerCalls);
     }
-    abandoned.forEach((future, failure) -> future.completeExceptionally(failure.get()));
+    executor.execute(
+        () -> abandoned.forEach((future, failure) -> future.completeExceptionally(failure.get())));
+  }
+
+  /**
+   * Frees half of the limit from requests whose handlers' futures have been incomplete for {@code
+   * maxCheckCount} calls. A call during which the log waits for the cluster does not count.
+   */
+  void expireRequests(int maxCheckCount, Executor executor) {
+    List<CompletableFuture<?>> expired;
+    synchronized (this) {
+      if (requests.getCount() == 0 || !(hasWriterProgressed || writerCalls.isEmpty())) {
+        return;
+      }
+      hasWriterProgressed = false;
+      expired = requests.removeExpired(maxCheckCount, MAX_PENDING_COUNT / 2);
+    }
+    if (!expired.isEmpty()) {
+      var failure =
+          new UnavailableException(
+              ("The handler's future has exceeded the callback timeout while over %d requests were"
+                      + " pending, and the request may have taken effect: log=%s")
+                  .formatted(MAX_PENDING_COUNT / 2, getName()));
+      executor.execute(() -> expired.forEach(response -> response.completeExceptionally(failure)));
+    }
   }
 
   private <T extends @Nullable Object> void runRequest(
@@ -230,15 +267,14 @@ final class ServedLog<S extends LogState> implements OwnedLog {
     long startSequence;
     synchronized (this) {
       startSequence = acceptedEndSequence;
+      requests.startRequest(response);
     }
     CompletionStage<T> result;
     try {
       result = handler.handleRequest(replica.getState(), caller).thenApply(value -> value);
-    } catch (RuntimeException | AssertionError e) {
-      result = CompletableFuture.failedFuture(e);
-    } catch (Error e) {
-      finishRequest(caller, response, null, e);
-      throw e;
+    } catch (Throwable thrown) {
+      // A handler does not change the state, so the log keeps serving.
+      result = CompletableFuture.failedFuture(thrown);
     }
     result.whenComplete(
         (value, failure) -> {
@@ -263,7 +299,7 @@ final class ServedLog<S extends LogState> implements OwnedLog {
         || failure instanceof OutcomeUnknownException
         || failure instanceof BackpressureException) {
       finishRequest(caller, response, null, failure);
-    } else if (!isStateIntact) {
+    } else if (!isStateIntact || isAbandoned) {
       finishRequest(caller, response, null, createAbandonedFailure());
     } else if (committedEndSequence > startSequence) {
       finishRequest(caller, response, value, failure);
@@ -283,8 +319,8 @@ final class ServedLog<S extends LogState> implements OwnedLog {
       @Nullable Throwable failure) {
     boolean isLastRequest;
     synchronized (this) {
-      requests.remove(response);
-      isLastRequest = !acceptsRequests && requests.isEmpty();
+      requests.removeRequest(response);
+      isLastRequest = !acceptsRequests && requests.getCount() == 0;
     }
     if (failure == null) {
       response.complete(value);
@@ -347,6 +383,7 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   private void finishWriterCall(CompletableFuture<?> result) {
     synchronized (this) {
       writerCalls.remove(result);
+      hasWriterProgressed = true;
     }
     checkDrained();
   }
@@ -354,7 +391,7 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   private void checkDrained() {
     Runnable callback = onDrained;
     synchronized (this) {
-      if (callback == null || !(requests.isEmpty() || hasDrainTimedOut)) {
+      if (callback == null || !(requests.getCount() == 0 || hasDrainTimedOut)) {
         return;
       }
       acceptsWriterCalls = false;
@@ -366,8 +403,8 @@ final class ServedLog<S extends LogState> implements OwnedLog {
     callback.run();
   }
 
-  private void checkPendingCount(Map<CompletableFuture<?>, Supplier<Throwable>> calls) {
-    if (calls.size() >= MAX_PENDING_COUNT) {
+  private void checkPendingCount(int pendingCount) {
+    if (pendingCount >= MAX_PENDING_COUNT) {
       throw new QueueFullException(getName(), "maxPendingCallsPerLog", MAX_PENDING_COUNT);
     }
   }

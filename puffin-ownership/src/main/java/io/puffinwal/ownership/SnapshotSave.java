@@ -97,11 +97,11 @@ final class SnapshotSave {
                   .filter(cause -> writer.getCommittedEndSequence() == committedEndSequence);
           if (refusal.isPresent() && refusedCheckCount + 1 >= MAX_REFUSED_CHECK_COUNT) {
             result.completeExceptionally(refusal.get());
-          } else if (checkCount >= LogHost.STORE_TIMEOUT.dividedBy(CHECK_INTERVAL)) {
+          } else if (checkCount >= StoreCaller.TIMEOUT.dividedBy(CHECK_INTERVAL)) {
             result.completeExceptionally(
                 new TimeoutException(
                     "Saving a snapshot timed out: log=%s timeout=%s"
-                        .formatted(writer.getName(), LogHost.STORE_TIMEOUT)));
+                        .formatted(writer.getName(), StoreCaller.TIMEOUT)));
           } else if (!result.isDone()) {
             scheduleCheck(
                 writer,

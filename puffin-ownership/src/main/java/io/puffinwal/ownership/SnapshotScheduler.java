@@ -5,7 +5,6 @@ import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.ownership.internal.io.TaskLimiter;
 import io.puffinwal.ownership.internal.io.TaskScope;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,9 @@ final class SnapshotScheduler<S extends LogState> {
   /** Each attempt can make the allocations of other threads fail too. */
   private static final long OUT_OF_MEMORY_RETRY_DELAY_NANOS = Duration.ofMinutes(5).toNanos();
 
+  /** After a timeout of {@code writeSnapshot}, the log serves for this many callback timeouts. */
+  private static final int TIMEOUT_RETRY_FACTOR = 10;
+
   private static final int MAX_SMALL_STATE_BYTES = 32 << 10;
 
   private final LogHost<S> host;
@@ -43,6 +45,8 @@ final class SnapshotScheduler<S extends LogState> {
 
   /** True if the last snapshot and the records after it are small together. */
   private volatile boolean isStateSmall;
+
+  private volatile boolean isWriting;
 
   /** Set from the request of a snapshot until its save has ended. Guarded by this. */
   private @Nullable CompletableFuture<Boolean> task;
@@ -68,8 +72,29 @@ final class SnapshotScheduler<S extends LogState> {
   void start() {
     // The previous owner may have stopped between its snapshot and its truncation.
     scheduleTruncation(trigger.getSavedEndSequence(), TRUNCATION_DELAY_NANOS);
+    if (host.timedOutSnapshotLogs.contains(writer.getName())) {
+      // An attempt at once would discard this state too, before it has served.
+      synchronized (this) {
+        task = CompletableFuture.completedFuture(true);
+      }
+      scope.schedule(
+          TIMEOUT_RETRY_FACTOR * host.settings.callbackTimeout().toNanos(),
+          this::allowNextSnapshot);
+    }
     checkThreshold();
     host.snapshotMonitor.addScheduler(this);
+  }
+
+  /** Reports that the running callback of the log has exceeded its timeout. Thread-safe. */
+  void handleCallbackTimeout() {
+    if (isWriting) {
+      LOG.error(
+          "writeSnapshot has written nothing for the callback timeout, so the log is not truncated: log={} callbackTimeout={}",
+          writer.getName(),
+          host.settings.callbackTimeout());
+      host.snapshotFailureCount.increment();
+      host.timedOutSnapshotLogs.add(writer.getName());
+    }
   }
 
   /** Releases the permit of the current snapshot, if any. Thread-safe. */
@@ -119,16 +144,22 @@ final class SnapshotScheduler<S extends LogState> {
 
   private void saveSnapshot() {
     Snapshot snapshot;
+    isWriting = true;
     try {
       snapshot = replica.createSnapshot(writer);
-    } catch (IOException | RuntimeException e) {
-      handleFailure(e, RETRY_DELAY_NANOS);
-      return;
-    } catch (OutOfMemoryError e) {
+    } catch (Throwable thrown) {
+      if (scope.isClosed()) {
+        throw thrown;
+      }
       // Writing leaves the state intact, and every other member would fail in the same way.
-      handleFailure(e, OUT_OF_MEMORY_RETRY_DELAY_NANOS);
+      handleFailure(
+          thrown,
+          thrown instanceof OutOfMemoryError ? OUT_OF_MEMORY_RETRY_DELAY_NANOS : RETRY_DELAY_NANOS);
       return;
+    } finally {
+      isWriting = false;
     }
+    host.timedOutSnapshotLogs.remove(writer.getName());
     trigger.setSnapshotBytes(snapshot.state().length);
     long endSequence = snapshot.endSequence();
     long appliedBytes = replica.getAppliedBytes();

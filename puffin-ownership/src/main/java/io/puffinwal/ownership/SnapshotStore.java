@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
  * saved, so the store must be as durable as the log, and shared by all members. The group first
  * loads that snapshot again, because the store may have kept a later one of records that were lost.
  *
- * <p>The group calls it concurrently on its callback executor, and treats a future that is
- * incomplete after five minutes as failed.
+ * <p>The group calls it concurrently on threads that run no callback, so a call may block. It
+ * treats a call whose future is incomplete after five minutes as failed.
  */
 public interface SnapshotStore {
   /**

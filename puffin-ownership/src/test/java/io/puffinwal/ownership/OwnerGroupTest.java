@@ -12,9 +12,12 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -129,6 +132,67 @@ class OwnerGroupTest {
       interruption.await();
       waitUntil(() -> !group.listServedLogs().isEmpty());
       assertThat(group.readState(LOG_NAME, counter -> counter.value).join()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void stagesOfAnAbandonedRequestDoNotBlockTheMember() throws Exception {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    try (OwnerGroup<Counter> group =
+        createBuilder().setCallbackTimeout(Duration.ofSeconds(3)).joinGroup().join()) {
+      waitUntil(() -> !group.listServedLogs().isEmpty());
+      CountDownLatch stageStart = new CountDownLatch(1);
+
+      var _ =
+          group
+              .readState(LOG_NAME, _ -> release.join())
+              .whenComplete(
+                  (_, _) -> {
+                    stageStart.countDown();
+                    release.join();
+                  });
+
+      stageStart.await();
+      waitUntil(() -> !group.listServedLogs().isEmpty());
+      assertThat(increment(group).join()).isEqualTo(1);
+      release.complete(true);
+    }
+  }
+
+  @Test
+  void blockedSnapshotStoreDelaysNoRequest() throws Exception {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    CountDownLatch saveStart = new CountDownLatch(1);
+    SnapshotStore store =
+        new SnapshotStore() {
+          @Override
+          public CompletableFuture<Void> saveSnapshot(String logName, Snapshot snapshot) {
+            saveStart.countDown();
+            release.join();
+            return CompletableFuture.failedFuture(new IOException("Injected failure"));
+          }
+
+          @Override
+          public CompletableFuture<Optional<Snapshot>> loadSnapshot(String logName) {
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+        };
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        OwnerGroup<Counter> group =
+            createBuilder()
+                .setCallbackExecutor(executor)
+                .setSnapshotStore(store)
+                .setSnapshotIntervalBytes(1)
+                .joinGroup()
+                .join()) {
+      waitUntil(() -> !group.listServedLogs().isEmpty());
+      increment(group).join();
+      saveStart.await();
+
+      CompletableFuture<Long> response =
+          increment(group).whenComplete((_, _) -> release.complete(true));
+
+      assertThat(response.join()).isEqualTo(2);
     }
   }
 

@@ -20,7 +20,8 @@ final class CheckedState implements LogState {
     LOAD_SNAPSHOT,
     START_SERVING,
     STOP_SERVING,
-    CLOSE
+    CLOSE,
+    CREATE_STATE
   }
 
   private enum Phase {
@@ -45,6 +46,7 @@ final class CheckedState implements LogState {
     this.history = history;
     history.check(
         member.logNames.contains(logName), Invariant.SINGLE_OWNER, "is not listed by " + member);
+    member.injectFailure(StateMethod.CREATE_STATE, logName);
     member.openStateCount++;
   }
 

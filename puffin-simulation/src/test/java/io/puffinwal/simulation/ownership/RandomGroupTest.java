@@ -12,10 +12,14 @@ import io.puffinwal.simulation.runtime.NetworkProfile;
 import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import io.puffinwal.storage.StoreSettings;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -35,6 +39,8 @@ class RandomGroupTest {
 
   /** A member whose logs are idle frees their space only after ten minutes. */
   private static final Duration LIMIT_TIMEOUT = Duration.ofMinutes(15);
+
+  private static final int CALLBACK_ROUND_COUNT = 6;
 
   private enum Limit {
     REPLICAS,
@@ -105,6 +111,82 @@ class RandomGroupTest {
     }
     simulation.appendToLogs(logNames, LIMIT_TIMEOUT);
     simulation.checkQuiescence();
+  }
+
+  /** The callbacks of one log throw any {@code Throwable}, are slow, or exceed their timeout. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void callbackAffectsOnlyItsLogAndServedLogsAnswer(long seed) {
+    random = new RandomSource(~seed);
+    simulation = new GroupSimulation(seed, 1, 1);
+    List<String> logNames = GroupSimulation.createLogNames(0, 6);
+    boolean hasStandbys = random.drawChance(0.5);
+    simulation.configuration = builder -> builder.setStandbysEnabled(hasStandbys);
+    List<SimulatedMember> members = simulation.startGroup(random.pickInt(1, 1, 2, 3), logNames);
+    members.forEach(member -> member.hasBlockableCallbacks = true);
+    simulation.runMillis(1);
+    simulation.workload.start(Duration.ofMillis(100));
+    for (int round = 0; round < CALLBACK_ROUND_COUNT; round++) {
+      String logName = random.pickElement(logNames);
+      simulation.appendToLogs(List.of(logName), GroupSimulation.TIMEOUT);
+      checkHandlerFailure(logName);
+      checkCallbackFault(logName, logNames.stream().filter(name -> !name.equals(logName)).toList());
+      members.forEach(member -> member.onCallback = (_, _) -> {});
+      simulation.waitUntilStable();
+    }
+    simulation.checkQuiescence();
+  }
+
+  private void checkHandlerFailure(String logName) {
+    SimulatedMember owner = simulation.getMember(simulation.getOwnerName(logName));
+    long failureCount = owner.getGroup().getMetrics().failureCount();
+    Throwable failure = createFailure();
+    CompletableFuture<Long> response =
+        owner.getGroup().readState(logName, _ -> SimulatedMember.throwUnchecked(failure));
+    simulation.waitUntil(response::isDone);
+    assertThat(response.exceptionNow()).isSameAs(failure);
+    assertThat(owner.getGroup().getMetrics().failureCount()).isEqualTo(failureCount);
+  }
+
+  private void checkCallbackFault(String logName, List<String> otherNames) {
+    StateMethod method = random.pickElement(List.of(StateMethod.values()));
+    Throwable failure = createFailure();
+    Duration duration = Duration.ofSeconds(random.pickInt(0, 0, 1, 5, 12, 12));
+    AtomicInteger remainingCount = new AtomicInteger(random.pickInt(1, 2, Integer.MAX_VALUE));
+    simulation.scheduler.writeTrace("FAULT", logName, method, failure, duration, remainingCount);
+    for (SimulatedMember member : simulation.listMembers()) {
+      member.onCallback =
+          (callback, name) -> {
+            if (callback == method
+                && name.equals(logName)
+                && remainingCount.getAndDecrement() > 0) {
+              if (duration.isZero()) {
+                SimulatedMember.throwUnchecked(failure);
+              }
+              BlockableTask.blockCurrentTask(duration);
+            }
+          };
+    }
+    // The takeover that follows calls every method.
+    simulation.waitForValue(simulation.client.openWriter(logName)).close();
+    for (int count = 0; count < 25; count++) {
+      simulation.appendToLogs(otherNames, SimulatedMember.CALLBACK_TIMEOUT.dividedBy(2));
+      if (method == StateMethod.WRITE_SNAPSHOT) {
+        simulation.appendToLogs(List.of(logName), Duration.ofSeconds(30));
+      }
+      simulation.runMillis(500);
+    }
+  }
+
+  private Throwable createFailure() {
+    return random.pickElement(
+        List.of(
+            new IllegalStateException("Injected failure"),
+            new IOException("Injected failure"),
+            new InterruptedException("Injected failure"),
+            new StackOverflowError("Injected failure"),
+            new OutOfMemoryError("Injected failure"),
+            new Throwable("Injected failure")));
   }
 
   private void startLimitedCluster(long seed, Limit limit) {
@@ -284,7 +366,9 @@ class RandomGroupTest {
         scheduleUndo(() -> network.setProfile(NetworkProfile.RELIABLE));
       }
       case THROWING_CALLBACK -> {
-        StateMethod failing = random.pickElement(List.of(StateMethod.values()));
+        StateMethod failing =
+            random.pickElement(
+                List.copyOf(EnumSet.range(StateMethod.APPLY_RECORD, StateMethod.CLOSE)));
         SimulatedMember victim = member;
         victim.isFailing = (callback, _) -> callback == failing;
         scheduleUndo(() -> victim.isFailing = (_, _) -> false);

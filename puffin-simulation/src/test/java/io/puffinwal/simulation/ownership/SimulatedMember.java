@@ -9,11 +9,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /** One application process with a production client and a production group member. */
 final class SimulatedMember {
+  static final Duration CALLBACK_TIMEOUT = Duration.ofSeconds(4);
+
   final GroupSimulation simulation;
   final String name;
   final List<String> logNames;
@@ -24,6 +27,10 @@ final class SimulatedMember {
   /** Selects the callbacks and logs that throw. */
   BiPredicate<CheckedState.StateMethod, String> isFailing = (_, _) -> false;
 
+  /** Runs in each callback. It may block if {@link #hasBlockableCallbacks} is set. */
+  BiConsumer<CheckedState.StateMethod, String> onCallback = (_, _) -> {};
+
+  boolean hasBlockableCallbacks;
   int openStateCount;
   int loadedSnapshotCount;
   long appliedBytes;
@@ -52,7 +59,7 @@ final class SimulatedMember {
             .setMemberName(name)
             .setAddress(host.name())
             .setSnapshotIntervalBytes(2000)
-            .setCallbackTimeout(Duration.ofSeconds(4))
+            .setCallbackTimeout(CALLBACK_TIMEOUT)
             .setCallbackExecutor(this::executeCallback);
     configuration.accept(builder);
     join = builder.joinGroupOnLoop(new ProcessLoop(process));
@@ -108,9 +115,16 @@ final class SimulatedMember {
   }
 
   void injectFailure(CheckedState.StateMethod callback, String logName) {
+    onCallback.accept(callback, logName);
     if (isFailing.test(callback, logName)) {
       throw new IllegalStateException("Injected failure: callback=" + callback);
     }
+  }
+
+  /** Throws {@code failure} even if it is checked, as Kotlin code can. */
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  static <T, E extends Throwable> T throwUnchecked(Throwable failure) throws E {
+    throw (E) failure;
   }
 
   private void executeCallback(Runnable task) {
@@ -119,7 +133,9 @@ final class SimulatedMember {
       blockedTasks.add(task);
     } else {
       // Tasks of different logs overtake each other, as on a thread pool.
-      process.deliverAfter(process.getRandom().nextLong(100_000), task);
+      process.deliverAfter(
+          process.getRandom().nextLong(100_000),
+          hasBlockableCallbacks ? () -> BlockableTask.runTask(process, task) : task);
     }
   }
 

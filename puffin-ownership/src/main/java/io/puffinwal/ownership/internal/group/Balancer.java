@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -200,6 +201,7 @@ final class Balancer {
         .forEach(this::assignOwner);
     units.forEach(this::startRequiredMove);
     balanceOwners();
+    finishEmptyMoves();
     assignStandbys();
   }
 
@@ -338,6 +340,26 @@ final class Balancer {
     owner.movingCount += unit.getSize();
     successor.movingCount += unit.getSize();
     unit.setAssignment(unit.assignment.withSuccessor(successor.id));
+  }
+
+  /**
+   * No member reports on a slot whose items all have their own entries after failures, so its move
+   * would block the others until its timeout.
+   */
+  private void finishEmptyMoves() {
+    Map<Long, Integer> removedCountBySlot = new HashMap<>();
+    for (Unit unit : units) {
+      if (!ItemKeys.isSlot(unit.key) && !layout.getRequiredUnits().containsKey(unit.key)) {
+        removedCountBySlot.merge(ItemKeys.getSlot(unit.key), 1, Integer::sum);
+      }
+    }
+    for (Unit unit : units) {
+      if (unit.assignment.isMoving()
+          && removedCountBySlot.getOrDefault(unit.key, 0) == unit.getSize()) {
+        unit.setAssignment(unit.assignment.withOwner(unit.assignment.successorId()));
+        timer.requestPlan();
+      }
+    }
   }
 
   /** Each move lowers the sum of the squared loads, so rebalancing ends. */

@@ -51,6 +51,15 @@ public final class SerialExecutor implements Executor {
     }
   }
 
+  /** Unwinds a task whose callback has returned after {@link #abortCallbacks}. */
+  private static final class AbortedTaskException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    AbortedTaskException() {
+      super(null, null, false, false);
+    }
+  }
+
   private static final ThreadLocal<Boolean> IS_IN_TASK = new ThreadLocal<>();
 
   /** After this many tasks, other logs get the thread. */
@@ -58,6 +67,9 @@ public final class SerialExecutor implements Executor {
 
   private final Executor executor;
   private final Consumer<Throwable> onFailure;
+
+  private volatile boolean hasProgressed;
+  private volatile boolean isAborted;
 
   // Guarded by this.
   private final Queue<Runnable> tasks = new ArrayDeque<>(2);
@@ -89,8 +101,36 @@ public final class SerialExecutor implements Executor {
     submitBatch();
   }
 
-  /** Returns the number of consecutive calls between which tasks waited and none finished. */
+  /**
+   * Calls application code from a task, and counts its return as progress. After {@link
+   * #abortCallbacks}, the rest of the task does not run, however long {@code callback} has blocked.
+   */
+  public void invokeCallback(Runnable callback) {
+    callback.run();
+    recordProgress();
+    if (isAborted) {
+      throw new AbortedTaskException();
+    }
+  }
+
+  /** Ends each current and later task at the return of its {@link #invokeCallback}. */
+  public void abortCallbacks() {
+    isAborted = true;
+  }
+
+  /** Restarts {@link #countStalledChecks}. It is cheap enough to be called for each byte. */
+  public void recordProgress() {
+    if (!hasProgressed) {
+      hasProgressed = true;
+    }
+  }
+
+  /** Returns the number of consecutive calls between which tasks waited and made no progress. */
   public synchronized int countStalledChecks() {
+    if (hasProgressed) {
+      hasProgressed = false;
+      stalledCheckCount = 0;
+    }
     return isScheduled ? stalledCheckCount++ : 0;
   }
 
@@ -99,12 +139,13 @@ public final class SerialExecutor implements Executor {
     return Thread.currentThread().equals(runner);
   }
 
-  /** Interrupts the running task, if any. */
-  public synchronized void interruptTask() {
+  /** Interrupts the running task. Returns false if the tasks only wait for a thread. */
+  public synchronized boolean interruptTask() {
     if (runner != null) {
       hasInterruptedRunner = true;
       runner.interrupt();
     }
+    return runner != null;
   }
 
   private void submitBatch() {
@@ -126,6 +167,8 @@ public final class SerialExecutor implements Executor {
         }
         try {
           task.run();
+        } catch (AbortedTaskException aborted) {
+          // The caller of abortCallbacks has already reported the end.
         } catch (Throwable thrown) {
           onFailure.accept(thrown);
         }
@@ -146,7 +189,7 @@ public final class SerialExecutor implements Executor {
 
   private synchronized void finishTask() {
     runner = null;
-    stalledCheckCount = 0;
+    recordProgress();
     if (hasInterruptedRunner) {
       hasInterruptedRunner = false;
       Thread.interrupted();

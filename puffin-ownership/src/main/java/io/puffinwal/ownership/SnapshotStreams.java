@@ -1,0 +1,41 @@
+package io.puffinwal.ownership;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+
+/** Streams that report each use as progress, so that a large state causes no callback timeout. */
+final class SnapshotStreams {
+  private SnapshotStreams() {}
+
+  static ByteArrayInputStream createInput(byte[] bytes, Runnable onProgress) {
+    return new ByteArrayInputStream(bytes) {
+      @Override
+      public synchronized int read() {
+        onProgress.run();
+        return super.read();
+      }
+
+      @Override
+      public synchronized int read(byte[] buffer, int offset, int length) {
+        onProgress.run();
+        return super.read(buffer, offset, length);
+      }
+    };
+  }
+
+  static ByteArrayOutputStream createOutput(Runnable onProgress) {
+    return new ByteArrayOutputStream() {
+      @Override
+      public synchronized void write(int value) {
+        onProgress.run();
+        super.write(value);
+      }
+
+      @Override
+      public synchronized void write(byte[] buffer, int offset, int length) {
+        onProgress.run();
+        super.write(buffer, offset, length);
+      }
+    };
+  }
+}
