@@ -181,6 +181,12 @@ public interface LogStore {
    */
   boolean isVolumeExhausted();
 
+  /** Returns true if the volume is not exhausted, and a tail of {@code sizeBytes} fits. */
+  boolean hasSpaceForTail(long sizeBytes);
+
+  /** Returns true if a tail of {@code sizeBytes} leaves the volume space for that of a takeover. */
+  boolean hasSpaceForDeferrableTail(long sizeBytes);
+
   /** Writes an empty batch, so that the statistics show the latency of an otherwise idle disk. */
   void probeDisk();
 

@@ -71,6 +71,7 @@ public final class MemoryDisk {
   private long maxLatencyNanos = 500_000;
   private long bytesPerSecond = Long.MAX_VALUE;
   private long volumeBytes = 1L << 50;
+  private int maxFileCount = Integer.MAX_VALUE;
   private @Nullable List<Runnable> stalledCompletions;
   private @Nullable List<Runnable> stalledReadResults;
   private long readCount;
@@ -137,6 +138,11 @@ public final class MemoryDisk {
   /** Limits the files' total size, as other programs' files do. Existing files are unaffected. */
   public void setVolumeBytes(long sizeBytes) {
     volumeBytes = sizeBytes;
+  }
+
+  /** Limits the number of files, as a lack of inodes does. The free space does not show it. */
+  public void setMaxFileCount(int fileCount) {
+    maxFileCount = fileCount;
   }
 
   /** Makes the next {@code renameCount} renames fail, as if the directory could not grow. */
@@ -426,7 +432,7 @@ public final class MemoryDisk {
         String fileName, long sizeBytes, boolean isPreallocated, Completion completion) {
       submit(
           () -> {
-            if (sizeBytes > getUsableBytes()) {
+            if (sizeBytes > getUsableBytes() || listFiles().size() >= maxFileCount) {
               throw new IOException("No space left on device: fileName=" + fileName);
             }
             putFile(fileName, new byte[Math.toIntExact(sizeBytes)]);

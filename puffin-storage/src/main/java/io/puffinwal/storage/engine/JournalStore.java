@@ -387,6 +387,16 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public boolean hasSpaceForTail(long sizeBytes) {
+    return !isVolumeExhausted() && streams.getUsedBytes() + sizeBytes <= policy.getTailLimitBytes();
+  }
+
+  @Override
+  public boolean hasSpaceForDeferrableTail(long sizeBytes) {
+    return streams.getUsedBytes() + sizeBytes <= policy.getDeferrableTailLimitBytes();
+  }
+
+  @Override
   public void probeDisk() {
     journal.openBatch();
   }

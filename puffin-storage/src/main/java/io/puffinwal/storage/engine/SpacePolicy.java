@@ -1,5 +1,6 @@
 package io.puffinwal.storage.engine;
 
+import io.puffinwal.protocol.Limits;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.journal.Manifest;
 import io.puffinwal.storage.journal.NodeMetadataFiles;
@@ -68,6 +69,11 @@ final class SpacePolicy {
 
   private long getVolumeBytes() {
     return pool.isCreationSuspended() ? fixedBytes + pool.getAllocatedBytes() : volumeBytes;
+  }
+
+  /** Ignores a suspended creation of files, so that the pool can retry it. */
+  long getPoolLimitBytes() {
+    return Math.min(settings.capacityBytes(), volumeBytes) - fixedBytes;
   }
 
   long getMaxDataFileBytes() {
@@ -148,6 +154,19 @@ final class SpacePolicy {
   /** Returns what the compaction limit would be without a configured capacity. */
   long getVolumeLimitBytes() {
     return getCompactionLimitBytes() + (getVolumeBytes() - getCapacityBytes());
+  }
+
+  /**
+   * Returns the used space at which a tail that starts below {@link #getVolumeLimitBytes} must end.
+   * The remaining files are for seals, truncations and checkpoints.
+   */
+  long getTailLimitBytes() {
+    return getVolumeLimitBytes() + 2 * fileBytes;
+  }
+
+  /** Returns the used space that leaves room for the tail of one takeover. */
+  long getDeferrableTailLimitBytes() {
+    return getVolumeLimitBytes() - Math.min(Limits.MAX_TAIL_BYTES, getCapacityBytes() / 24);
   }
 
   /**

@@ -31,7 +31,7 @@ final class VolumeMonitor {
 
   /** Applies the capacity to the file pool, now and after each further measurement. */
   void applyLimits() {
-    pool.setLimits(policy.getMaxDataFileBytes(), policy.getReserveBytes());
+    pool.setLimits(policy.getPoolLimitBytes(), policy.getReserveBytes());
     context.scheduleStep(CHECK_INTERVAL_NANOS, this::measureVolume);
   }
 

@@ -75,7 +75,10 @@ public final class FilePool {
     return fileCount * fileBytes;
   }
 
-  /** Returns true from a failed creation until the next {@link #setLimits}. */
+  /**
+   * Returns true from a failed creation until the pool has created a file beyond its reserve, or
+   * has reached its limit. Free blocks prove nothing, because inodes or a quota may be exhausted.
+   */
   public boolean isCreationSuspended() {
     return isCreationSuspended;
   }
@@ -83,11 +86,14 @@ public final class FilePool {
   /**
    * Allocates {@code reserveBytes} of free files, within a total of {@code maxBytes}. A request
    * exceeds that total only if no file is free, because a blocked journal could never release one.
+   * Each call retries the creation of files if it is suspended.
    */
   public void setLimits(long maxBytes, long reserveBytes) {
     maxFileCount = maxBytes / fileBytes;
     reserveCount = Math.ceilDiv(reserveBytes, fileBytes);
-    isCreationSuspended = false;
+    if (isCreationSuspended && !isCreatingReserve) {
+      retryCreation();
+    }
     serveRequests();
   }
 
@@ -245,6 +251,26 @@ public final class FilePool {
         || freeFiles.size() + pendingReleaseCount >= reserveCount) {
       return;
     }
+    createFreeFile(() -> {});
+  }
+
+  /** Appends may resume only with a complete reserve, because the next creation may fail again. */
+  private void retryCreation() {
+    if (fileCount >= maxFileCount) {
+      isCreationSuspended = false;
+      return;
+    }
+    createFreeFile(
+        () -> {
+          if (getSpareBytes() > 0) {
+            isCreationSuspended = false;
+          } else {
+            retryCreation();
+          }
+        });
+  }
+
+  private void createFreeFile(Runnable onCreated) {
     isCreatingReserve = true;
     String fileName = createFreeName();
     createFile(
@@ -254,6 +280,7 @@ public final class FilePool {
           isCreatingReserve = false;
           if (failure == null) {
             freeFiles.addFirst(fileName);
+            onCreated.run();
           }
         });
   }

@@ -3,6 +3,7 @@ package io.puffinwal.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.puffinwal.protocol.Limits;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
 import java.io.IOException;
@@ -119,6 +120,62 @@ class NoSpaceTest {
 
     assertThat(small.store.getDurableOffset()).isEqualTo(small.store.getWriteOffset());
     assertThat(small.store.isFull()).isFalse();
+  }
+
+  /** Another program frees {@code freedInodeCount} inodes, which are fewer than the reserve. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void keepsItsReserveIfFileCreationFailsDespiteFreeBlocks(int freedInodeCount) {
+    StoreFixture small = new StoreFixture(1, StoreSettings.createDefault(16 << 20), 2000);
+    small.loop.runFor(Duration.ofSeconds(2));
+    int maxFileCount = small.disk.listFiles().size();
+    small.disk.setMaxFileCount(maxFileCount);
+    StoredLog log = small.getOrCreateLog(0);
+
+    for (int tick = 0; tick < 3000; tick++) {
+      if (!small.store.isFull()) {
+        small.appendRecords(log, 50);
+      }
+      small.disk.setMaxFileCount(maxFileCount + (tick < 1000 ? 0 : freedInodeCount));
+      small.loop.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(small.store.isFull()).isTrue();
+    assertThat(small.store.getDurableOffset()).isEqualTo(small.store.getWriteOffset());
+    assertThat(small.listFiles("free-")).hasSizeGreaterThanOrEqualTo(4);
+
+    small.disk.setMaxFileCount(Integer.MAX_VALUE);
+    small.loop.runFor(Duration.ofSeconds(3));
+    assertThat(small.store.isFull()).isFalse();
+    assertThat(small.store.getStatistics().capacityBytes()).isEqualTo(16 << 20);
+  }
+
+  @Test
+  void sealsAndTrimsAfterTheLargestTailThatItAdmits() {
+    StoreFixture small = new StoreFixture(1, StoreSettings.createDefault(16 << 20), 2000);
+    small.loop.runFor(Duration.ofSeconds(2));
+    StoredLog log = small.getOrCreateLog(0);
+    small.appendRecords(log, 500);
+    small.loop.runFor(Duration.ofSeconds(2));
+    small.disk.setVolumeBytes(0);
+    small.loop.runFor(Duration.ofSeconds(2));
+    long tailBytes = Limits.MAX_TAIL_BYTES;
+    while (!small.store.hasSpaceForTail(tailBytes)) {
+      tailBytes -= 4096;
+      assertThat(tailBytes).isPositive();
+    }
+
+    long endOffset = small.store.getWriteOffset() + tailBytes;
+    while (small.store.getWriteOffset() < endOffset) {
+      small.appendRecords(log, 1);
+    }
+    small.loop.runFor(Duration.ofSeconds(5));
+    small.writeState(log, log.getState().withPromise(2, 2));
+    small.trimLog(log, log.getState().position().end());
+    small.loop.runFor(Duration.ofSeconds(5));
+
+    assertThat(small.store.getDurableOffset()).isEqualTo(small.store.getWriteOffset());
+    assertThat(small.store.isVolumeExhausted()).isFalse();
   }
 
   private void assertAppendsAndTrimsSurviveARestart() {
