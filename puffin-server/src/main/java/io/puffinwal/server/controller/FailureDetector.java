@@ -298,6 +298,7 @@ final class FailureDetector {
               observation.isSuspect,
               !monitor.hasRecentAnswer(node.id()) || observation.isStalled,
               isEvictable(node.id(), observation, isWithinLimit),
+              observation.downTicks >= restartTicks,
               backoff.isInBackoff(node.id()) || isUnableToJoin(observation),
               report != null && PartitionPlanner.hasFreeSpace(report),
               verdict.isLagging(),

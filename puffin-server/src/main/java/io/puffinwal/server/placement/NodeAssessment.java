@@ -13,6 +13,7 @@ import java.util.List;
  *     yet
  * @param isSilent true if the node has not answered recently, or cannot store what it receives
  * @param isEvictable true if the node is unhealthy and its partitions may be given to substitutes
+ * @param isRestartTimeoutExpired true if the node has been down for the restart timeout
  * @param isInBackoff true if the node has recovered too recently to receive partitions back
  * @param hasFreeSpace true if the node has room for other nodes' records
  * @param isLagging true if its latency has just exceeded the limit, whatever the cause
@@ -26,6 +27,7 @@ public record NodeAssessment(
     boolean isSuspect,
     boolean isSilent,
     boolean isEvictable,
+    boolean isRestartTimeoutExpired,
     boolean isInBackoff,
     boolean hasFreeSpace,
     boolean isLagging,
@@ -42,6 +44,7 @@ public record NodeAssessment(
           NodeInfo.Condition.HEALTHY,
           true,
           true,
+          false,
           false,
           false,
           false,

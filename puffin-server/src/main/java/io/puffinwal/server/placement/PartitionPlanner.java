@@ -1,6 +1,7 @@
 package io.puffinwal.server.placement;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeReport;
@@ -50,6 +51,7 @@ public final class PartitionPlanner {
             evictNode(plan, node);
             returnUncopiedPartitions(plan, node);
             startExchange(plan, node);
+            returnVacancies(plan, node);
           }
         });
   }
@@ -57,7 +59,8 @@ public final class PartitionPlanner {
   /**
    * R21: removes the voters that are down and have no substitute, where the other zones have a
    * quorum of responsive voters. Those then pass a barrier, after which no join needs the silent
-   * node.
+   * node. A quorum that includes a slow or full voter suffices only after the restart timeout,
+   * because commits would wait for that voter until the removed one has rejoined.
    */
   public static ClusterState removeSilentVoters(
       ClusterState state, Map<String, NodeAssessment> assessments) {
@@ -68,8 +71,13 @@ public final class PartitionPlanner {
         plan -> {
           for (ZonePlan.Node node : plan.listNodes()) {
             if (node.assessment.isDown()) {
+              Predicate<NodeAssessment> isAdequate =
+                  node.assessment.isRestartTimeoutExpired()
+                      ? NodeAssessment::isResponsive
+                      : NodeAssessment::isHealthy;
               for (int partition : node.listPartitions()) {
-                if (plan.getMember(partition).isVoter() && plan.hasQuorumInOtherZones(partition)) {
+                if (plan.getMember(partition).isVoter()
+                    && plan.hasQuorumInOtherZones(partition, isAdequate)) {
                   plan.vacateZone(partition);
                 }
               }
@@ -280,6 +288,24 @@ public final class PartitionPlanner {
                         && plan.holdsHistory(target, partition)
                         && plan.storesMoreThanAssignee(target, partition)
                         && canRelieveFullNode(plan, target, partition))
+            .ifPresent(target -> plan.movePartition(partition, target));
+      }
+    }
+  }
+
+  /**
+   * Returns each vacancy of a full substitute {@code node} to the last voter, if the partition has
+   * no quorum. A substitute needs space for all uncommitted tails, and the last voter may not (R18).
+   */
+  private static void returnVacancies(ZonePlan plan, ZonePlan.Node node) {
+    if (!node.assessment.isFull()) {
+      return;
+    }
+    for (int partition : node.listPartitions()) {
+      Member member = plan.getMember(partition);
+      if (!member.isLost() && !member.nodeId().equals(node.info.id()) && plan.lacksQuorum(partition)) {
+        plan.findCheapestNode(
+                partition, target -> target.canVote() && target.info.id().equals(member.nodeId()))
             .ifPresent(target -> plan.movePartition(partition, target));
       }
     }

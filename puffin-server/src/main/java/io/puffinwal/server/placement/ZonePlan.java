@@ -214,9 +214,14 @@ final class ZonePlan {
         == partitions.get(partition).members().size() - 1;
   }
 
-  boolean hasQuorumInOtherZones(int partition) {
+  boolean lacksQuorum(int partition) {
+    return partitions.get(partition).countVoters() < partitions.get(partition).getQuorumSize();
+  }
+
+  /** Returns true if the other zones have a quorum of voters that pass {@code filter}. */
+  boolean hasQuorumInOtherZones(int partition, Predicate<NodeAssessment> filter) {
     return countOtherZones(
-            partition, member -> member.isVoter() && getAssessment(member.nodeId()).isResponsive())
+            partition, member -> member.isVoter() && filter.test(getAssessment(member.nodeId())))
         >= partitions.get(partition).getQuorumSize();
   }
 
@@ -242,7 +247,7 @@ final class ZonePlan {
 
   /** Returns true if the other zones alone can serve a join (R18), and none of them is joining. */
   boolean canOtherZonesServeJoin(int partition) {
-    return hasQuorumInOtherZones(partition)
+    return hasQuorumInOtherZones(partition, NodeAssessment::isResponsive)
         && countOtherZones(
                 partition,
                 member ->

@@ -50,6 +50,36 @@ class PartitionPlannerTest {
     assertThat(PartitionPlanner.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
   }
 
+  @ParameterizedTest
+  @CsvSource({"HEALTHY,false,2", "SLOW,false,3", "FULL,false,3", "SLOW,true,2", "FULL,true,2"})
+  void keepsSilentVoterBesideSlowOrFullVoterUntilRestartTimeout(
+      Condition condition, boolean isTimeoutExpired, int expectedVoterCount) {
+    createCluster(3, 1, 16);
+    setEvictable("a1", Condition.DOWN);
+    assessments.computeIfPresent(
+        "a1", (_, assessment) -> assessment.withIsRestartTimeoutExpired(isTimeoutExpired));
+    assessments.computeIfPresent("c1", (_, assessment) -> assessment.withCondition(condition));
+
+    assertThat(PartitionPlanner.removeSilentVoters(state, assessments).partitions())
+        .allMatch(membership -> membership.countVoters() == expectedVoterCount);
+  }
+
+  @Test
+  void returnsVacanciesOfFullSubstitutesToLastVotersIfNoQuorumRemains() {
+    createCluster(3, 2, 16);
+    state =
+        state.withPartitions(
+            state.partitions().stream()
+                .map(membership -> membership.removeVoter(1, "b2").removeVoter(2, "c2"))
+                .toList());
+    List.of("b1", "b2", "c1", "c2").forEach(this::setFull);
+
+    replaceNodes();
+
+    assertThat(ClusterStates.streamMembers(state))
+        .allMatch(member -> member.targetNodeId().equals(member.nodeId()));
+  }
+
   @Test
   void replacesDownVoterBeforeSlowVoterOfSamePartition() {
     createCluster(3, 3, 90);
@@ -111,6 +141,7 @@ class PartitionPlannerTest {
         "a2",
         new NodeAssessment(
             Condition.HEALTHY,
+            false,
             false,
             false,
             false,
@@ -460,6 +491,7 @@ class PartitionPlannerTest {
             false,
             false,
             false,
+            false,
             true,
             false,
             0,
@@ -474,7 +506,7 @@ class PartitionPlannerTest {
     assessments.put(
         nodeId,
         new NodeAssessment(
-            condition, false, false, true, false, true, false, 0, 0, 0, 100, 0, List.of()));
+            condition, false, false, true, false, false, true, false, 0, 0, 0, 100, 0, List.of()));
   }
 
   private void setFull(String nodeId) {
