@@ -176,8 +176,12 @@ public final class HealthEvaluator {
       findings.add(
           new HealthCause(
               HealthCause.Kind.NODE_FULL,
-              "%s is full: usedBytes=%d capacityBytes=%d. Truncate logs or add nodes."
-                  .formatted(subject, report.usedBytes(), report.capacityBytes())));
+              "%s is full: usedBytes=%d capacityBytes=%d. Truncate logs or add nodes.%s"
+                  .formatted(
+                      subject,
+                      report.usedBytes(),
+                      report.capacityBytes(),
+                      describePendingCopies(status.node().id()))));
     }
     if (report.isReadStalled()) {
       findings.add(
@@ -203,6 +207,26 @@ public final class HealthEvaluator {
               "%s has found %d damaged records since it started. Check its disk."
                   .formatted(subject, report.damagedRecordCount())));
     }
+  }
+
+  /** Describes the joins and barriers that the full node has not finished, if there are any. */
+  private String describePendingCopies(String nodeId) {
+    int zoneIndex = state.getZoneIndex(nodeId);
+    List<Integer> partitions = new ArrayList<>();
+    for (int partition = 0; partition < state.partitions().size(); partition++) {
+      Membership membership = state.getMembership(partition);
+      Member member = membership.members().get(zoneIndex);
+      boolean needsBarrier =
+          membership.needsBarrier() && (membership.barrierZoneMask() & (1 << zoneIndex)) == 0;
+      if (member.targetNodeId().equals(nodeId) && (!member.isVoter() || needsBarrier)) {
+        partitions.add(partition);
+      }
+    }
+    return partitions.isEmpty()
+        ? ""
+        : (" Its joins or barriers of %s wait while its volume has no space for uncommitted records."
+                + " If logs cannot be opened or truncated, free space on that volume or enlarge it.")
+            .formatted(describePartitions(partitions));
   }
 
   private void checkWriterLinks(NodeStatus status, List<NodeCheck.FailedLink> failedLinks) {

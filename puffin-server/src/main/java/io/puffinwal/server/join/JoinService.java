@@ -67,6 +67,9 @@ public final class JoinService {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
+  /** Each attempt reads the whole partition, so one that lacks space is repeated less often. */
+  private static final Duration SPACE_RETRY_DELAY = Duration.ofSeconds(1);
+
   /** Finished copies wait this long for others, because each new state is sent to every client. */
   private static final Duration COMPLETION_BATCH_DELAY = Duration.ofMillis(100);
 
@@ -375,6 +378,10 @@ public final class JoinService {
       releaseSlot(join);
       scheduleRecording(join);
       finishedJoins.add(join);
+    } else if (join.lacksSpace()) {
+      context.table().getAdmissionPolicy().logJoinRefusal();
+      releaseSlot(join);
+      context.loop().schedule(SPACE_RETRY_DELAY.toNanos(), () -> abandon(join));
     } else {
       abandon(join);
     }

@@ -16,6 +16,7 @@ import io.puffinwal.server.replica.DeletedLogEvictor;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
+import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.server.replica.TailReader;
 import java.time.Duration;
@@ -72,6 +73,7 @@ final class PartitionJoin {
   private final boolean isOwnSource;
   private final boolean isBarrier;
   private final JoinBudget budget;
+  private final JoinAdmission admission;
   private final List<JoinSource> sources = new ArrayList<>();
   private @Nullable Merge merge;
   private final RequestScope scope = new RequestScope();
@@ -84,6 +86,9 @@ final class PartitionJoin {
 
   private RequestScope rangeScope = new RequestScope();
   private long maxSourceBytes;
+
+  /** True once a copy has been refused. The attempt continues, because its trims free space. */
+  private boolean lacksSpace;
 
   PartitionJoin(
       NodeContext context,
@@ -103,6 +108,12 @@ final class PartitionJoin {
     isOwnSource = partition.isJoinSource();
     isBarrier = partition.isVoter();
     sourceMembership = membership;
+    admission = new JoinAdmission(table, partition, availability);
+  }
+
+  /** Returns true if the volume has no space for a tail or a replica that this attempt needs. */
+  boolean lacksSpace() {
+    return lacksSpace;
   }
 
   boolean isBarrier() {
@@ -383,7 +394,7 @@ final class PartitionJoin {
     private void mergeNextLogs() {
       isMergeScheduled = false;
       while (merge == this && hasRemainingIds()) {
-        if (fetchCount >= MAX_TAIL_FETCH_COUNT) {
+        if (fetchCount >= (admission.admitsConcurrentFetches() ? MAX_TAIL_FETCH_COUNT : 1)) {
           return;
         }
         QuorumLogId id = remainingIds.next();
@@ -402,7 +413,7 @@ final class PartitionJoin {
     }
 
     private void finishRange() {
-      if (!isOwnSource) {
+      if (!isOwnSource && !lacksSpace) {
         // The untrusted pages stay until the merged states override them, so an abandoned attempt
         // loses nothing.
         table.getDeletedLogs().removePages(partition.getIndex(), afterId, lastId);
@@ -411,7 +422,7 @@ final class PartitionJoin {
       freeRange();
       if (lastId == null) {
         partition.resumeEviction();
-        context.durability().runWhenDurable(this::reportDurable);
+        context.durability().runWhenDurable(this::reportResult);
       } else {
         // Waiting for the disk bounds the journal's backlog.
         context.durability().runWhenDurable(this::startNextRange);
@@ -446,9 +457,9 @@ final class PartitionJoin {
       }
     }
 
-    private void reportDurable() {
+    private void reportResult() {
       if (merge == this) {
-        listener.handleResult(PartitionJoin.this, true);
+        listener.handleResult(PartitionJoin.this, !lacksSpace);
       }
     }
 
@@ -476,10 +487,37 @@ final class PartitionJoin {
                   .position()
                   .withoutTruncation()
                   .isAfter(ReplicaTable.getStateOrEmpty(replica).position());
-      if (id.isMetadataLog() || keepsOwnPosition || startIndex >= endIndex) {
+      if (replica == null && !admission.admitsReplica()) {
+        lacksSpace = true;
+      } else if (id.isMetadataLog() || keepsOwnPosition || startIndex >= endIndex) {
         storeState(id, merged, NO_RECORDS);
-      } else if (tail.firstIndex() <= startIndex && tail.getEndIndex() >= endIndex) {
-        storeState(id, merged, tail.slice(startIndex, endIndex));
+      } else {
+        boolean isFetched = tail.firstIndex() <= startIndex && tail.getEndIndex() >= endIndex;
+        mergeTail(
+            id, merged, startIndex, isFetched ? tail.slice(startIndex, endIndex) : NO_RECORDS);
+      }
+    }
+
+    /** {@code records} are those from {@code startIndex} on, or empty before their fetch. */
+    private void mergeTail(
+        QuorumLogId id, ReplicaState merged, long startIndex, RecordBatch records) {
+      Replica replica = table.findReplica(id);
+      JoinAdmission.Decision decision =
+          lacksSpace
+              ? JoinAdmission.Decision.WAIT
+              : admission.decideTail(
+                  id, merged.position(), records.getSizeBytes(), completeSources);
+      if (decision == JoinAdmission.Decision.OMIT) {
+        ReplicaState committed = merged.withPosition(merged.commit());
+        storeState(id, ReplicaRules.mergeSources(table.getState(id), committed), NO_RECORDS);
+      } else if (decision == JoinAdmission.Decision.WAIT) {
+        lacksSpace = true;
+        if (replica != null) {
+          table.store(
+              id, replica, ReplicaRules.applyPeerState(id, replica.getState(), merged), NO_RECORDS);
+        }
+      } else if (records.count() > 0) {
+        storeState(id, merged, records);
       } else {
         fetchCount++;
         fetchTail(id, startIndex, merged.position().withoutTruncation());

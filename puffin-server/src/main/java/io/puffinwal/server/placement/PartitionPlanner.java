@@ -295,7 +295,8 @@ public final class PartitionPlanner {
 
   /**
    * Returns each vacancy of a full substitute {@code node} to the last voter, if the partition has
-   * no quorum. A substitute needs space for all uncommitted tails, and the last voter may not (R18).
+   * no quorum. A substitute needs space for all uncommitted tails, and the last voter may not
+   * (R18).
    */
   private static void returnVacancies(ZonePlan plan, ZonePlan.Node node) {
     if (!node.assessment.isFull()) {
@@ -303,7 +304,9 @@ public final class PartitionPlanner {
     }
     for (int partition : node.listPartitions()) {
       Member member = plan.getMember(partition);
-      if (!member.isLost() && !member.nodeId().equals(node.info.id()) && plan.lacksQuorum(partition)) {
+      if (!member.isLost()
+          && !member.nodeId().equals(node.info.id())
+          && plan.lacksQuorum(partition)) {
         plan.findCheapestNode(
                 partition, target -> target.canVote() && target.info.id().equals(member.nodeId()))
             .ifPresent(target -> plan.movePartition(partition, target));

@@ -267,7 +267,7 @@ final class Backfiller {
           urgentPartitions.contains(replica.getPartition()) ? Source.URGENT_REPAIR : Source.REPAIR;
       return !table
           .getAdmissionPolicy()
-          .decideRecords(source, replica.getId(), replica)
+          .decideRecords(source, replica.getId(), replica, /* sizeBytes= */ 0)
           .isRefused();
     }
 

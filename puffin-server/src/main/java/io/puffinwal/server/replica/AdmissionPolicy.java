@@ -53,6 +53,9 @@ public final class AdmissionPolicy {
   private static final String COPY_PROBLEM =
       "Joins and repair wait, because they would add too many replicas";
 
+  private static final String JOIN_SPACE_PROBLEM =
+      "A join or barrier waits, because the volume has no space for its copies. Truncate logs, or free space on the volume.";
+
   /**
    * The state of fewer replicas fits in the files that the smallest node keeps for state changes.
    */
@@ -87,16 +90,19 @@ public final class AdmissionPolicy {
     return peerUsage;
   }
 
-  /** Decides on new records for {@code id}, whose replica may not exist yet. */
-  public Admission decideRecords(Source source, QuorumLogId id, @Nullable Replica replica) {
+  /**
+   * Decides on {@code sizeBytes} of new records for {@code id}, whose replica may not exist yet.
+   */
+  public Admission decideRecords(
+      Source source, QuorumLogId id, @Nullable Replica replica, long sizeBytes) {
     return switch (source) {
       case LIVE -> {
         Cause cause = findLiveCause(id, replica);
         cause = cause == null && replica != null ? replica.quorumCause : cause;
         yield cause == null ? Admission.Accept.INSTANCE : new Admission.Refuse(cause);
       }
-      case RELAY -> decideTail(findLiveCause(id, replica));
-      case RECOVERY -> decideTail(null);
+      case RELAY -> decideTail(findLiveCause(id, replica), sizeBytes);
+      case RECOVERY -> decideTail(null, sizeBytes);
       case REPAIR -> decideRepair(/* isUrgent= */ false);
       case URGENT_REPAIR -> decideRepair(/* isUrgent= */ true);
     };
@@ -153,8 +159,8 @@ public final class AdmissionPolicy {
   }
 
   /** A log whose tail cannot be completed cannot be truncated, so only the volume limits it. */
-  private Admission decideTail(@Nullable Cause liveCause) {
-    if (store.isVolumeExhausted()) {
+  private Admission decideTail(@Nullable Cause liveCause, long sizeBytes) {
+    if (!store.hasSpaceForTail(sizeBytes)) {
       return new Admission.Refuse(Objects.requireNonNullElse(liveCause, Cause.VOLUME));
     }
     return liveCause == null ? Admission.Accept.INSTANCE : new Admission.UseReserve(liveCause);
@@ -283,6 +289,27 @@ public final class AdmissionPolicy {
   /** Returns true if a join, repair or a relay may create a replica that a peer has admitted. */
   public boolean admitsCopy() {
     return !heap.refusesCopies();
+  }
+
+  /**
+   * Returns true if a join or barrier may store a tail of {@code sizeBytes}. If {@code
+   * isDeferrable}, a full node keeps space for one takeover, whose truncation can free more.
+   */
+  public boolean admitsJoinTail(boolean isDeferrable, long sizeBytes) {
+    return store.hasSpaceForTail(sizeBytes)
+        && (!isDeferrable || !store.isFull() || store.hasSpaceForDeferrableTail(sizeBytes));
+  }
+
+  /** Returns true if a substitute may add a replica, whose state every checkpoint then holds. */
+  public boolean hasSpaceForReplica() {
+    return table.getReplicaCount() < MIN_DISK_LIMITED_REPLICA_COUNT || !store.isVolumeExhausted();
+  }
+
+  /** Logs that a join or barrier lacks space, at most once per tombstone generation. */
+  public void logJoinRefusal() {
+    if (tryStartWarning(JOIN_SPACE_PROBLEM)) {
+      LOGGER.warn(JOIN_SPACE_PROBLEM);
+    }
   }
 
   /** Returns the cause if {@link #admitsCopy} is false, and otherwise null. */

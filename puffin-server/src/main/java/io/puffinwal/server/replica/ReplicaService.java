@@ -253,7 +253,7 @@ public final class ReplicaService {
     ReplicaState state = transition.state();
     RecordBatch records =
         result == Result.OK ? selectNewRecords(existing, append, previous, state) : NO_RECORDS;
-    Admission decision = policy.decideRecords(source, id, existing);
+    Admission decision = policy.decideRecords(source, id, existing, records.getSizeBytes());
     Admission.Cause cause = decision.findCause();
     boolean isFull = cause != null && cause.isFull();
     if (records.count() > 0 && decision.isRefused()) {
