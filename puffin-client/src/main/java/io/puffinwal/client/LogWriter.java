@@ -333,6 +333,8 @@ public interface LogWriter extends AutoCloseable {
    * Returns a future that completes with the reason why this writer stopped, after all its appends
    * have completed: a {@link FencedException}, {@link ClosedException} or {@link
    * RequestRefusedException}. An idle writer learns that it is fenced within about a minute.
+   *
+   * <p>Every call returns the same future, which no caller can complete or cancel.
    */
   CompletableFuture<PuffinException> waitForTermination();
 

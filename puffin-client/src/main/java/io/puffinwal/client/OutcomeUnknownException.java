@@ -16,14 +16,19 @@ public final class OutcomeUnknownException extends PuffinException {
   /** Creates the failure of one append; {@code cause} is why its writer stopped, if known. */
   public OutcomeUnknownException(
       String logName, long epoch, long sequence, @Nullable PuffinException cause) {
-    super(
-        ("Append outcome unknown: log=%s epoch=%d sequence=%d. Open the log at a later epoch and"
-                + " resolve the append before resubmitting the record.%s")
-            .formatted(logName, epoch, sequence, cause == null ? "" : " " + cause.getMessage()),
-        cause);
+    super("", cause);
     this.logName = logName;
     this.epoch = epoch;
     this.sequence = sequence;
+  }
+
+  /** Formats the message at each call, because a close may fail millions of appends at once. */
+  @Override
+  public String getMessage() {
+    Throwable cause = getCause();
+    return ("Append outcome unknown: log=%s epoch=%d sequence=%d. Open the log at a later epoch and"
+            + " resolve the append before resubmitting the record.%s")
+        .formatted(logName, epoch, sequence, cause == null ? "" : " " + cause.getMessage());
   }
 
   /** Returns the log's name. */

@@ -295,6 +295,7 @@ public interface PuffinClient extends AutoCloseable {
   /**
    * Returns a future that completes when this client starts to close: after {@link #close}, or by
    * itself after an internal error. Its value is the exception with which operations then fail.
+   * Every call returns the same future, which no caller can complete or cancel.
    *
    * @throws UnsupportedOperationException only in an application's own implementation
    */

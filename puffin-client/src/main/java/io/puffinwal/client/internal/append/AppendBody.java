@@ -1,6 +1,5 @@
 package io.puffinwal.client.internal.append;
 
-import io.puffinwal.client.LogRecord;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.RecordTrailer;
@@ -38,17 +37,7 @@ public record AppendBody(int recordCount, byte[] bytes) {
     ByteBuffer body = ByteBuffer.allocate(bodyBytes);
     CRC32C crc = new CRC32C();
     for (int batchIndex = 0; batchIndex < batchSize; batchIndex++) {
-      byte[] payload = snapshot.get(batchIndex);
-      int storedBytes = payload.length + RecordTrailer.MAX_BYTES;
-      int payloadOffset = body.position() + RecordBatch.RECORD_HEADER_BYTES;
-      body.putInt(storedBytes)
-          .putInt(0)
-          .put(payload)
-          .putInt(RecordTrailer.encodeBatchFields(batchIndex, batchSize))
-          .putLong(RecordTrailer.encodeBatchTimestamp(0));
-      crc.reset();
-      crc.update(body.array(), payloadOffset, storedBytes);
-      body.putInt(payloadOffset - Integer.BYTES, (int) crc.getValue());
+      writeBatchRecord(body, crc, snapshot.get(batchIndex), batchIndex, batchSize);
     }
     return new AppendBody(batchSize, body.array());
   }
@@ -85,12 +74,27 @@ public record AppendBody(int recordCount, byte[] bytes) {
    */
   static void finishRecords(
       ByteBuffer frame, int offset, PendingAppend batch, long segmentHash, long firstIndex) {
+    replaceFields(frame, offset, batch, segmentHash, firstIndex, batch.timestampMillis);
+  }
+
+  /** Reverts {@link #finishRecords} in {@code body}, a copy of the finished records. */
+  static void restoreBody(byte[] body, PendingAppend batch, long segmentHash, long firstIndex) {
+    replaceFields(ByteBuffer.wrap(body), 0, batch, segmentHash, firstIndex, 0);
+  }
+
+  /** Both changes of a checksum are XORs, so a second call reverts them. */
+  private static void replaceFields(
+      ByteBuffer frame,
+      int offset,
+      PendingAppend batch,
+      long segmentHash,
+      long firstIndex,
+      long timestampMillis) {
     int recordOffset = offset;
     for (long index = firstIndex; index < firstIndex + batch.recordCount; index++) {
       int checksumOffset = recordOffset + Integer.BYTES;
       recordOffset += RecordBatch.RECORD_HEADER_BYTES + frame.getInt(recordOffset);
-      frame.putLong(
-          recordOffset - Long.BYTES, RecordTrailer.encodeBatchTimestamp(batch.timestampMillis));
+      frame.putLong(recordOffset - Long.BYTES, RecordTrailer.encodeBatchTimestamp(timestampMillis));
       frame.putInt(
           checksumOffset,
           AppendChecksums.replaceTimestamp(frame.getInt(checksumOffset), 0, batch.timestampMillis)
@@ -98,8 +102,27 @@ public record AppendBody(int recordCount, byte[] bytes) {
     }
   }
 
-  /** R29: returns the body of the append that wrote {@code records}, which are one batch. */
-  static AppendBody ofRecords(String logName, List<LogRecord> records) {
-    return encodeBatch(logName, records.stream().map(LogRecord::payload).toList());
+  /** R29: returns the part of a body that belongs to one record. May share {@code payload}. */
+  static byte[] encodeRecord(byte[] payload, int batchIndex, int batchSize) {
+    if (batchSize == 1) {
+      return payload;
+    }
+    ByteBuffer part = ByteBuffer.allocate(payload.length + BATCH_RECORD_OVERHEAD_BYTES);
+    writeBatchRecord(part, new CRC32C(), payload, batchIndex, batchSize);
+    return part.array();
+  }
+
+  private static void writeBatchRecord(
+      ByteBuffer body, CRC32C crc, byte[] payload, int batchIndex, int batchSize) {
+    int storedBytes = payload.length + RecordTrailer.MAX_BYTES;
+    int payloadOffset = body.position() + RecordBatch.RECORD_HEADER_BYTES;
+    body.putInt(storedBytes)
+        .putInt(0)
+        .put(payload)
+        .putInt(RecordTrailer.encodeBatchFields(batchIndex, batchSize))
+        .putLong(RecordTrailer.encodeBatchTimestamp(0));
+    crc.reset();
+    crc.update(body.array(), body.arrayOffset() + payloadOffset, storedBytes);
+    body.putInt(payloadOffset - Integer.BYTES, (int) crc.getValue());
   }
 }

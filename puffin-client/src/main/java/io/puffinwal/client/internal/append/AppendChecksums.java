@@ -9,12 +9,6 @@ final class AppendChecksums {
 
   private AppendChecksums() {}
 
-  static int computeCrc(byte[] bytes, long timestampMillis) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return finishCrc(crc, timestampMillis);
-  }
-
   static int finishCrc(CRC32C crc, long timestampMillis) {
     for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
       crc.update((int) (timestampMillis >>> shift));

@@ -434,7 +434,12 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
    * append at its sequence. The appender must be closed.
    */
   public boolean commitIfEqual(List<LogRecord> batch) {
-    if (!createFingerprint().matches(batch)) {
+    return commitIfEqual(FingerprintBuilder.computeFingerprint(batch));
+  }
+
+  /** Like {@link #commitIfEqual(List)}, with the fingerprint of the committed append. */
+  public boolean commitIfEqual(AppendFingerprint stored) {
+    if (!createFingerprint().equals(stored)) {
       return false;
     }
     commitFirstAppend();
@@ -454,12 +459,12 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** R29: returns the fingerprint of the first pending append. The appender must be closed. */
   public synchronized AppendFingerprint createFingerprint() {
-    return createFingerprint(getName().toString(), requireNonNull(backlog.getFirst()));
+    return createFingerprint(requireNonNull(backlog.getFirst()));
   }
 
-  private static AppendFingerprint createFingerprint(String logName, PendingAppend append) {
+  private static AppendFingerprint createFingerprint(PendingAppend append) {
     return new AppendFingerprint(
-        logName, append.recordCount, append.bodyBytes, append.crc, append.timestampMillis);
+        append.recordCount, append.bodyBytes, append.crc, append.timestampMillis);
   }
 
   /**
@@ -467,10 +472,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
    * The appender must be closed.
    */
   public synchronized NavigableMap<Long, Predicate<List<LogRecord>>> createMatchers() {
-    String logName = getName().toString();
     NavigableMap<Long, Predicate<List<LogRecord>>> matcherBySequence = new TreeMap<>();
     for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {
-      matcherBySequence.put(append.sequence, createFingerprint(logName, append)::matches);
+      matcherBySequence.put(append.sequence, createFingerprint(append)::matches);
     }
     return matcherBySequence;
   }
@@ -619,8 +623,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
 
   /** Returns false if the backlog's first record no longer matches its checksum. */
   synchronized boolean isFirstRecordIntact() {
-    PendingAppend append = requireNonNull(backlog.getFirst());
-    return append.crc == AppendChecksums.computeCrc(append.body, append.timestampMillis);
+    return requireNonNull(backlog.getFirst()).isIntact();
   }
 
   /** Returns the sequence after the last record that has ever been in a frame. */
@@ -791,6 +794,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
           new PendingAppend(
               acceptedEnd, recordCount, length, timestampMillis, crc, body, callback, nowNanos);
       append.importedMillis = importedMillis;
+      if (length > MAX_LIVE_BYTES && context.budget().hasBacklog()) {
+        append.splitBody();
+      }
       if (backlogCount == 0) {
         sentTimestampMillis = lastTimestampMillis;
         context.backlogListeners().add(listener);

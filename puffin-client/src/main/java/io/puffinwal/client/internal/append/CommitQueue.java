@@ -169,11 +169,12 @@ final class CommitQueue {
       PendingAppendList appends, long epoch, PuffinException cause, boolean areAbsent) {
     completeWaiters();
     AppendRejectedException rejection = new AppendRejectedException(cause);
+    String logName = name.toString();
     for (PendingAppend append = appends.getFirst(); append != null; append = appends.getFirst()) {
       PuffinException failure =
           areAbsent
               ? rejection
-              : new OutcomeUnknownException(name.toString(), epoch, append.sequence, cause);
+              : new OutcomeUnknownException(logName, epoch, append.sequence, cause);
       firstFailure = firstFailure == null ? failure : firstFailure;
       counters.add(areAbsent ? Counters.Name.REJECTED_APPENDS : Counters.Name.UNKNOWN_APPENDS, 1);
       appends.removeFirst();

@@ -1,7 +1,6 @@
 package io.puffinwal.client.internal.append;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.internal.cluster.AppendTimings;
@@ -68,7 +67,6 @@ final class Frame {
           + Long.BYTES
           + AppendFrame.ENTRY_BYTES;
 
-  private static final byte[] NO_PAYLOAD = new byte[0];
   private static final int RECORD_INDEX_BITS = 16;
 
   @Nullable Frame next;
@@ -116,7 +114,10 @@ final class Frame {
 
   private final List<Truncation> truncations = new ArrayList<>(0);
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+
+  /** For writing to {@link #buffer}. Empty in a compact frame. */
   private ByteBuffer view = buffer.nioBuffer();
+
   private boolean isCompact;
   private int recordCount;
   private int committedCount;
@@ -166,11 +167,18 @@ final class Frame {
   /** Moves a sent frame to the heap, where it takes only the memory that its records need. */
   void compactMemory() {
     resizeArrays(recordCount);
-    ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(buffer));
-    view = copy.nioBuffer();
+    ByteBuf copy = Unpooled.wrappedBuffer(ByteChunks.copyBytes(buffer));
+    view = Unpooled.EMPTY_BUFFER.nioBuffer();
     buffer.release();
     buffer = copy;
     isCompact = true;
+    for (int index = 0; index < recordCount; index++) {
+      PendingAppend batch = batches[index];
+      // A returned batch is in its backlog or in another frame.
+      if (batch != null && isPending(index)) {
+        batch.setBody(PendingAppend.NO_BODY);
+      }
+    }
   }
 
   private void resizeArrays(int maxRecordCount) {
@@ -236,6 +244,19 @@ final class Frame {
       int crc,
       AppendCallback callback,
       long acceptedNanos) {
+    view.put(offsets[recordCount] + RecordBatch.RECORD_HEADER_BYTES, payload, offset, length);
+    finishRecord(source, recordSequence, length, timestampMillis, crc, callback, acceptedNanos);
+  }
+
+  /** Completes the next record, whose payload is in the frame. */
+  private void finishRecord(
+      Source source,
+      long recordSequence,
+      int length,
+      long timestampMillis,
+      int crc,
+      AppendCallback callback,
+      long acceptedNanos) {
     int count = recordCount;
     long index = recordSequence - source.getSegmentStart();
     int payloadOffset = offsets[count] + RecordBatch.RECORD_HEADER_BYTES;
@@ -243,7 +264,6 @@ final class Frame {
     view.putLong(payloadOffset + length, timestampMillis);
     view.putInt(offsets[count], storedBytes);
     view.putInt(offsets[count] + 4, crc ^ RecordBatch.hashIdentity(source.getSegmentHash(), index));
-    view.put(payloadOffset, payload, offset, length);
     registerRecord(
         source, recordSequence, index, payloadOffset + storedBytes, callback, acceptedNanos);
   }
@@ -251,11 +271,10 @@ final class Frame {
   /** Copies a record or a batch of the backlog into the frame. Allocates nothing. */
   void addAppend(Source source, PendingAppend append) {
     if (append.recordCount == 1) {
-      addRecord(
+      append.writeBody(view, offsets[recordCount] + RecordBatch.RECORD_HEADER_BYTES);
+      finishRecord(
           source,
           append.sequence,
-          append.body,
-          0,
           append.bodyBytes,
           append.timestampMillis,
           append.crc,
@@ -265,7 +284,7 @@ final class Frame {
     }
     int offset = offsets[recordCount];
     long index = append.sequence - source.getSegmentStart();
-    view.put(offset, append.body);
+    append.writeBody(view, offset);
     AppendBody.finishRecords(view, offset, append, source.getSegmentHash(), index);
     batches[recordCount] = append;
     registerRecord(
@@ -462,20 +481,29 @@ final class Frame {
    */
   void returnRecord(int index, Source queue, boolean keepsPayload) {
     PendingAppend batch = batches[index];
-    queue.addReturned(
-        batch == null ? copyRecord(index, queue, keepsPayload) : batch, previousLocations[index]);
+    if (batch != null && keepsPayload && !batch.hasBody()) {
+      byte[] body = new byte[batch.bodyBytes];
+      buffer.getBytes(offsets[index], body);
+      AppendBody.restoreBody(body, batch, queue.getSegmentHash(), indexes[index]);
+      batch.setBody(body);
+    }
+    PendingAppend append = batch == null ? copyRecord(index, queue, keepsPayload) : batch;
+    if (keepsPayload) {
+      append.splitBody();
+    }
+    queue.addReturned(append, previousLocations[index]);
     states[index] = RecordState.FINISHED;
     returnedCount++;
   }
 
   private PendingAppend copyRecord(int index, Source queue, boolean keepsPayload) {
     int length = getPayloadBytes(index);
-    byte[] payload = keepsPayload ? new byte[length] : NO_PAYLOAD;
-    view.get(offsets[index] + RecordBatch.RECORD_HEADER_BYTES, payload);
+    byte[] payload = keepsPayload ? new byte[length] : PendingAppend.NO_BODY;
+    buffer.getBytes(offsets[index] + RecordBatch.RECORD_HEADER_BYTES, payload);
     int crc =
-        view.getInt(offsets[index] + 4)
+        buffer.getInt(offsets[index] + 4)
             ^ RecordBatch.hashIdentity(queue.getSegmentHash(), indexes[index]);
-    long timestampMillis = view.getLong(offsets[index + 1] - Long.BYTES);
+    long timestampMillis = buffer.getLong(offsets[index + 1] - Long.BYTES);
     return new PendingAppend(
         sequences[index],
         1,

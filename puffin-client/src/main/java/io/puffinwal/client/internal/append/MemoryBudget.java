@@ -7,8 +7,9 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Bounds the memory of one event loop's pending appends. Any thread reserves; only the loop
- * releases. The two totals are separate, so neither side writes the other's cache line per record.
+ * Bounds the memory of one event loop's pending appends and queued outcomes. Any thread reserves;
+ * only the loop releases. The two totals are separate, so neither side writes the other's cache
+ * line per record.
  *
  * <p>The last quarter of the limit goes to the logs that have the fewest pending bytes: the more a
  * log holds, the more it must leave free. Logs with a backlog therefore converge to equal amounts,
@@ -71,7 +72,12 @@ public final class MemoryBudget {
     }
   }
 
-  /** Reverts a successful {@link #tryReserve}. */
+  /** Reserves without regard to the limit. */
+  void forceReservation(int byteCount) {
+    totals.addAndGet(RESERVED, byteCount);
+  }
+
+  /** Reverts a reservation. Thread-safe. */
   void cancelReservation(int byteCount) {
     totals.addAndGet(RESERVED, -byteCount);
   }
@@ -88,6 +94,11 @@ public final class MemoryBudget {
   /** Returns true if a record needs the last quarter of the limit. */
   public boolean isScarce(int payloadBytes) {
     return getUsedBytes() + payloadBytes + OVERHEAD_BYTES_PER_APPEND > limitBytes - limitBytes / 4;
+  }
+
+  /** Returns true if so much is pending that a further copy of a large body is worth its cost. */
+  boolean hasBacklog() {
+    return getUsedBytes() > limitBytes / 8;
   }
 
   private long getHeadroomBytes(long logPendingBytes) {

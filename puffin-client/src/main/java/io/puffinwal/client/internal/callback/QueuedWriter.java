@@ -12,6 +12,7 @@ import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.cluster.AppendFuture;
 import io.puffinwal.client.internal.cluster.OutcomeBacklog;
+import io.puffinwal.client.internal.cluster.SharedFuture;
 import io.puffinwal.client.internal.writer.WriterHandle;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -26,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A writer whose results pass through one {@link CallbackQueue}. It refuses appends while that has
- * {@code maxOutcomeCount} outcomes. Blocking calls bypass it, so they work in a callback.
- * Thread-safe.
+ * {@code maxOutcomeCount} outcomes, or has a backlog while memory is scarce. Blocking calls bypass
+ * it, so they work in a callback. Thread-safe.
  */
 final class QueuedWriter implements LogWriter {
   private final LogWriter writer;
@@ -37,6 +39,10 @@ final class QueuedWriter implements LogWriter {
 
   /** The outcomes in the queue. A wait for capacity completes after them, so it needs no check. */
   private final OutcomeBacklog backlog;
+
+  /** Empty until its first use, so that other writers end without a task of the executor. */
+  private final AtomicReference<@Nullable CompletableFuture<PuffinException>> termination =
+      new AtomicReference<>();
 
   QueuedWriter(
       WriterHandle writer, CallbackQueue queue, int maxOutcomeCount, LongAdder refusalCount) {
@@ -106,9 +112,15 @@ final class QueuedWriter implements LogWriter {
   }
 
   private void checkOutcomeCount() {
-    if (backlog.getOutcomeCount() >= maxOutcomeCount) {
+    int outcomeCount = backlog.getOutcomeCount();
+    if (outcomeCount >= maxOutcomeCount) {
       refusalCount.increment();
       throw new QueueFullException(getName(), "maxPendingAppendsPerLog", maxOutcomeCount);
+    }
+    if (outcomeCount >= OutcomeBacklog.OUTCOMES_PER_BLOCK && backlog.getMemory().isScarce()) {
+      refusalCount.increment();
+      throw new QueueFullException(
+          getName(), "maxPendingBytesPerIoThread", backlog.getMemory().getLimitBytes());
     }
   }
 
@@ -232,7 +244,11 @@ final class QueuedWriter implements LogWriter {
 
   @Override
   public CompletableFuture<PuffinException> waitForTermination() {
-    return queue.wrapFuture(writer.waitForTermination());
+    if (termination.get() == null) {
+      termination.compareAndSet(
+          null, SharedFuture.followSource(queue.wrapFuture(writer.waitForTermination())));
+    }
+    return Objects.requireNonNull(termination.get());
   }
 
   @Override
@@ -261,8 +277,11 @@ final class QueuedWriter implements LogWriter {
 
     @Override
     public void run() {
-      backlog.removeOutcome(addNanos);
-      callback.handleOutcome(sequence, failure);
+      try {
+        backlog.removeOutcome(addNanos);
+      } finally {
+        callback.handleOutcome(sequence, failure);
+      }
     }
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The class of every future that the client returns, and of their dependent stages. Waiting on an
  * I/O thread or in a queued callback throws instead of deadlocking. Completing on an I/O thread
  * never throws. The client stores no state in a returned future, so the application may complete or
- * cancel it.
+ * cancel it, unless it is a {@link SharedFuture}.
  */
 public class ClientFuture<T> extends CompletableFuture<T> {
   @Override
@@ -49,12 +49,12 @@ public class ClientFuture<T> extends CompletableFuture<T> {
   }
 
   @Override
-  public final boolean complete(@Nullable T value) {
+  public boolean complete(@Nullable T value) {
     return setResult(value, null);
   }
 
   @Override
-  public final boolean completeExceptionally(Throwable failure) {
+  public boolean completeExceptionally(Throwable failure) {
     return setResult(null, requireNonNull(failure));
   }
 

@@ -5,13 +5,30 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
 /**
- * Counts and times the outcomes of one writer's appends that wait for the callback executor.
- * Thread-safe, if outcomes are removed one at a time.
+ * Counts, charges and times the outcomes of one writer's appends that wait for the callback
+ * executor. Thread-safe, if outcomes are removed one at a time.
  */
 public final class OutcomeBacklog {
   /** How long {@code WriterMetrics.latency} reports a finished wait. */
   public static final long LATENCY_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** Outcomes are charged in whole blocks, so that a single one writes no shared counter. */
+  public static final int OUTCOMES_PER_BLOCK = 32;
+
+  /** The budget that the outcomes share with pending appends. Thread-safe. */
+  public interface Memory {
+    /** Charges a block, even beyond the limit: its appends have just released more. */
+    void chargeBlock();
+
+    void releaseBlock();
+
+    /** Returns true if the remaining memory is for writers without a backlog. */
+    boolean isScarce();
+
+    long getLimitBytes();
+  }
+
+  private final Memory memory;
   private final LongSupplier nanoClock;
   private final AtomicInteger outcomeCount = new AtomicInteger();
 
@@ -21,8 +38,13 @@ public final class OutcomeBacklog {
   private volatile long maxWaitNanos;
   private volatile long maxWaitEndNanos;
 
-  public OutcomeBacklog(LongSupplier nanoClock) {
+  public OutcomeBacklog(LongSupplier nanoClock, Memory memory) {
     this.nanoClock = nanoClock;
+    this.memory = memory;
+  }
+
+  public Memory getMemory() {
+    return memory;
   }
 
   /** Returns the argument for {@link #removeOutcome}. */
@@ -31,7 +53,9 @@ public final class OutcomeBacklog {
     if (outcomeCount.get() == 0) {
       waitStartNanos = nowNanos;
     }
-    outcomeCount.incrementAndGet();
+    if (outcomeCount.incrementAndGet() % OUTCOMES_PER_BLOCK == 0) {
+      memory.chargeBlock();
+    }
     return nowNanos;
   }
 
@@ -43,7 +67,9 @@ public final class OutcomeBacklog {
       maxWaitEndNanos = nowNanos;
     }
     waitStartNanos = nowNanos;
-    outcomeCount.decrementAndGet();
+    if (outcomeCount.getAndDecrement() % OUTCOMES_PER_BLOCK == 0) {
+      memory.releaseBlock();
+    }
   }
 
   public int getOutcomeCount() {

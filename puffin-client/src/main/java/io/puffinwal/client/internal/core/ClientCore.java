@@ -25,6 +25,7 @@ import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.HomeNodes;
 import io.puffinwal.client.internal.cluster.ReadWindow;
+import io.puffinwal.client.internal.cluster.SharedFuture;
 import io.puffinwal.client.internal.consumer.ConsumerService;
 import io.puffinwal.client.internal.handover.HandoverScheduler;
 import io.puffinwal.client.internal.handover.Standby;
@@ -76,6 +77,8 @@ public class ClientCore implements PuffinClient {
   private final SharedReadState sharedReads;
   private final ClusterClock clock;
   private final ClientFuture<PuffinException> termination = new ClientFuture<>();
+  private final CompletableFuture<PuffinException> sharedTermination =
+      SharedFuture.followSource(termination);
   private final int writerLoopCount;
   private final AtomicBoolean hasWarnedOfMissingZone = new AtomicBoolean();
 
@@ -310,7 +313,7 @@ public class ClientCore implements PuffinClient {
 
   @Override
   public final CompletableFuture<PuffinException> waitForTermination() {
-    return termination.copy();
+    return sharedTermination;
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.reader;
 
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.protocol.RecordBatch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -52,6 +53,18 @@ public final class BatchAssembler {
 
   public int getHeldCount() {
     return heldRecords.size();
+  }
+
+  int computeHeldBytes() {
+    int byteCount = 0;
+    for (LogRecord record : heldRecords) {
+      byteCount += RecordBatch.RECORD_HEADER_BYTES + record.payload().length;
+    }
+    return byteCount;
+  }
+
+  void dropHeldRecords() {
+    heldRecords = List.of();
   }
 
   /** Returns the sequence after the batch whose first records it holds, or 0 if it holds none. */

@@ -6,8 +6,9 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one page holds until the application receives it: bytes of the client's read-ahead budget, a
- * reserve slot of its event loop with the turn of its callback queue, or nothing. Not thread-safe.
+ * What one page, or the received part of a batch, holds until the application receives it: bytes of
+ * the client's read-ahead budget, a reserve slot of its event loop with the turn of its callback
+ * queue, or nothing. Not thread-safe.
  */
 final class PageCharge {
   private final Semaphore budget;
@@ -29,6 +30,33 @@ final class PageCharge {
       chargedBytes = byteCount;
     }
     return slot != null || chargedBytes > 0;
+  }
+
+  /** Takes all that {@code other} holds. At most one of the two may have a slot. */
+  void mergeCharge(PageCharge other) {
+    chargedBytes += other.chargedBytes;
+    other.chargedBytes = 0;
+    if (other.slot != null) {
+      slot = other.slot;
+      turnEnd = other.turnEnd;
+      other.slot = null;
+      other.turnEnd = null;
+    }
+  }
+
+  /**
+   * Raises the charge to {@code byteCount}, with the bytes of {@code source} first and then from
+   * the budget. Returns false if they do not suffice. A slot covers any size.
+   */
+  boolean tryRaiseCharge(int byteCount, PageCharge source) {
+    int missingBytes = slot == null ? Math.max(0, byteCount - chargedBytes) : 0;
+    int movedBytes = Math.min(missingBytes, source.chargedBytes);
+    if (!budget.tryAcquire(missingBytes - movedBytes)) {
+      return false;
+    }
+    source.chargedBytes -= movedBytes;
+    chargedBytes += missingBytes;
+    return true;
   }
 
   /** {@code newSlot} ends, and {@code newTurnEnd} completes, with this charge at the latest. */
@@ -56,6 +84,7 @@ final class PageCharge {
     releaseSlot();
     if (turnEnd != null) {
       turnEnd.complete(null);
+      turnEnd = null;
     }
   }
 }

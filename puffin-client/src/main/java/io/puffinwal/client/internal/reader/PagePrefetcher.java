@@ -1,7 +1,5 @@
 package io.puffinwal.client.internal.reader;
 
-import static java.util.Objects.requireNonNull;
-
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.Limits;
@@ -27,9 +25,16 @@ import org.jspecify.annotations.Nullable;
  * receives no page on arrival, so a page for it that cannot be charged is read again with a reserve
  * slot. The streams of one callback queue take turns for that, and a page returns its slot once the
  * queue has a thread. A blocked callback therefore holds no slot, and one such page at most.
+ *
+ * <p>An iterator keeps its page while it applies the records, for any length of time. One that
+ * cannot be charged therefore reads small pages, and needs a slot only for a larger record or
+ * batch.
  */
 final class PagePrefetcher {
   private static final int MIN_PAGE_COUNT = 4;
+
+  /** What an iterator may hold without a charge. */
+  private static final int SMALL_PAGE_BYTES = 16 << 10;
 
   /** The sequences [start, end) of one segment. */
   private final class Page {
@@ -37,6 +42,7 @@ final class PagePrefetcher {
     final long start;
     long end;
     int maxBytes;
+    boolean isBlocked;
     final PageCharge charge;
     @Nullable Scope operation;
     @Nullable List<LogRecord> records;
@@ -70,6 +76,9 @@ final class PagePrefetcher {
   /** Whether a page was dropped for lack of budget, so that later ones are charged in advance. */
   private boolean hasDroppedPage;
 
+  /** Whether the next record or batch is read in a reserve slot, because the last one needed it. */
+  private boolean needsSlot;
+
   /**
    * A node bounds the disk requests of one read, so it returns fewer records if they are scattered.
    */
@@ -93,12 +102,17 @@ final class PagePrefetcher {
     }
   }
 
+  void setNeedsSlot(boolean newNeedsSlot) {
+    needsSlot = newNeedsSlot;
+  }
+
   boolean isFetching() {
     return !pages.isEmpty();
   }
 
   /** Continues to read [start, end), where {@code start} follows the last polled page. */
   void fetchPages(MetadataEntry entry, long start, long end, boolean hasDemand) {
+    releaseBlockedSlot();
     pageBytes = Math.min(maxPageBytes, service.getScheduler().applyWindow());
     long next = pages.isEmpty() ? start : pages.get(pages.size() - 1).end;
     while (next < end && pages.size() < maxPageCount) {
@@ -173,30 +187,58 @@ final class PagePrefetcher {
   }
 
   private void readDemandedPage(Page page) {
-    if (!hasDroppedPage || page.charge.tryCharge(estimatePageBytes())) {
-      createFetcher(page).startRead();
-      return;
+    if (stream.hasBatchSlot()) {
+      createFetcher(page, Math.min(page.end, stream.getBatchEnd()), pageBytes).startRead();
+    } else if (needsSlot && stream.getBatchEnd() == 0) {
+      requestSlot(page);
+    } else if (!hasDroppedPage || page.charge.tryCharge(estimatePageBytes())) {
+      createFetcher(page, page.end, pageBytes).startRead();
+    } else if (!needsSlot && permitsSmallPage(recordBytes)) {
+      createFetcher(page, page.end, getUnchargedPageBytes()).startRead();
+    } else {
+      requestSlot(page);
     }
+  }
+
+  private boolean permitsSmallPage(long sizeBytes) {
+    return stream.getDeliveryMode() == DeliveryMode.ITERATOR && sizeBytes <= SMALL_PAGE_BYTES;
+  }
+
+  private int getUnchargedPageBytes() {
+    return permitsSmallPage(0) ? Math.min(pageBytes, SMALL_PAGE_BYTES) : pageBytes;
+  }
+
+  private void requestSlot(Page page) {
     Scope slot = new Scope(cause -> {});
     page.operation = slot;
     CompletableFuture<Void> turnEnd = new CompletableFuture<>();
     page.charge.setSlot(slot, turnEnd);
+    Runnable readPage = () -> createFetcher(page, page.end, getUnchargedPageBytes()).startRead();
     stream.requestTurn(
-        turnEnd, () -> service.getReserveSlots().submit(slot, () -> readReservedPage(page)));
+        turnEnd, () -> service.getReserveSlots(stream.getDeliveryMode()).submit(slot, readPage));
   }
 
-  private void readReservedPage(Page page) {
-    PageFetcher fetcher = createFetcher(page);
-    // A page that waits for the end of a fault delays no other stream.
-    requireNonNull(page.operation).setBlockListener(page.charge::release);
-    fetcher.startRead();
+  /** A page that waits for the end of a fault delays no other stream. */
+  private void handleBlockedPage(Page page) {
+    page.isBlocked = true;
+    if (page.charge.hasSlot()) {
+      page.charge.release();
+    }
+    releaseBlockedSlot();
+  }
+
+  /** The blocked read continues, to keep its timeout, but {@link #handleBatch} discards it. */
+  private void releaseBlockedSlot() {
+    if (stream.hasBatchSlot() && !pages.isEmpty() && pages.get(0).isBlocked) {
+      stream.dropHeldRecords();
+    }
   }
 
   private boolean tryReadAhead(Page page) {
     if (!page.charge.tryCharge(estimatePageBytes())) {
       return false;
     }
-    if (createFetcher(page).tryStartRead()) {
+    if (createFetcher(page, page.end, pageBytes).tryStartRead()) {
       return true;
     }
     page.operation = null;
@@ -204,15 +246,15 @@ final class PagePrefetcher {
     return false;
   }
 
-  private PageFetcher createFetcher(Page page) {
+  private PageFetcher createFetcher(Page page, long end, int maxBytes) {
     Scope operation = new Scope(stream::handleFailure);
     page.operation = operation;
-    page.maxBytes = pageBytes;
+    page.maxBytes = maxBytes;
+    operation.setBlockListener(() -> handleBlockedPage(page));
     PageFetcher fetcher =
         service.createFetcher(
             operation,
-            new PageRequest(
-                name, page.segment, page.start, page.end, pageBytes, recordBytes, group),
+            new PageRequest(name, page.segment, page.start, end, maxBytes, recordBytes, group),
             requester != null ? requester : service.getScheduler().getArrivalRequester(),
             batch -> handleBatch(page, batch),
             () -> handleDiscardedPage(page));
@@ -222,8 +264,17 @@ final class PagePrefetcher {
 
   private void handleBatch(Page page, RecordBatch batch) {
     markAdmitted();
-    if (stream.isDeferred() && !page.charge.tryCharge(batch.getSizeBytes())) {
+    page.isBlocked = false;
+    if (pages.get(0) == page && page.start != stream.getNextSequence()) {
+      reset();
+      stream.advance();
+    } else if (stream.isDeferred()
+        && !page.charge.tryCharge(batch.getSizeBytes())
+        && !stream.hasBatchSlot()
+        && !permitsSmallPage(batch.getSizeBytes())) {
       hasDroppedPage = true;
+      // A node returns one record even if that exceeds the limit of a small page.
+      needsSlot |= page.maxBytes <= SMALL_PAGE_BYTES;
       recordBytes = batch.getSizeBytes() / batch.count();
       page.operation = null;
       stream.advance();

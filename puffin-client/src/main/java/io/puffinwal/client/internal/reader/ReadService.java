@@ -42,9 +42,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -64,7 +67,7 @@ public final class ReadService {
   private static final int RESERVE_SLOT_COUNT = 8;
 
   private final ClusterView cluster;
-  private final OperationQueue reserveSlots;
+  private final Map<DeliveryMode, OperationQueue> reserveSlots = new EnumMap<>(DeliveryMode.class);
   private final AsyncSemaphore queryPermits;
   private final OperationQueue callQueries;
   private final OperationQueue streamQueries;
@@ -82,9 +85,12 @@ public final class ReadService {
     callQueries = new OperationQueue(cluster.getLoop(), queryPermits);
     streamQueries = new OperationQueue(cluster.getLoop(), queryPermits);
     scheduler = new PageScheduler(cluster);
-    reserveSlots =
-        new OperationQueue(
-            cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), RESERVE_SLOT_COUNT));
+    for (DeliveryMode mode : DeliveryMode.values()) {
+      reserveSlots.put(
+          mode,
+          new OperationQueue(
+              cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), RESERVE_SLOT_COUNT)));
+    }
 
     cluster.addWatcher(subscriptions);
     cluster.addWatcher(
@@ -443,8 +449,8 @@ public final class ReadService {
    * Admits pages for the callback executor while the read-ahead budget is exhausted, which stalled
    * subscribers can make permanent.
    */
-  OperationQueue getReserveSlots() {
-    return reserveSlots;
+  OperationQueue getReserveSlots(DeliveryMode mode) {
+    return Objects.requireNonNull(reserveSlots.get(mode));
   }
 
   Semaphore getReadAheadBytes() {

@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * One subscription to a replay or a tail. A {@link PagePrefetcher} reads the records that are known
  * to be committed; after them, a {@link TailFollower} receives pushes. The methods of {@link
  * RetainedSubscription} are thread-safe, and the others run on the event loop.
+ *
+ * <p>Invariant: the received part of a batch is charged, or else dropped. No stream waits for
+ * memory while it holds a part: it reads the batch again in a reserve slot, which covers the whole
+ * batch and is held only while nodes deliver it. See journal/read-memory.md.
  */
 final class RecordStream implements RetainedSubscription, CallDispatcher.PendingCall {
   /** A blocked replay keeps its permit this long, which paces the start of thousands of them. */
@@ -45,6 +49,11 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
   private final Scope scope = new Scope(this::signalEnd);
   private final ArrayDeque<ReadyPage> readyPages = new ArrayDeque<>();
   private final BatchAssembler assembler = new BatchAssembler();
+
+  /** Covers the records in {@link #assembler}, unless a consumer has reserved their batch. */
+  private final PageCharge batchCharge;
+
+  private final DeliveryMode deliveryMode;
   private final PagePrefetcher prefetcher;
   private @Nullable TailFollower follower;
   private final @Nullable RetainedSubscriber retainedSubscriber;
@@ -96,6 +105,8 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     this.subscriber = subscriber;
     retainedSubscriber = subscriber instanceof RetainedSubscriber retained ? retained : null;
     nextSequence = startSequence;
+    batchCharge = new PageCharge(service);
+    deliveryMode = DeliveryMode.ofSubscriber(subscriber);
     // A consumer's backlog can be hours long, and must not take precedence over takeovers' replays.
     SchedulingGroup group =
         isTailing && retainedSubscriber == null ? SchedulingGroup.TAIL : SchedulingGroup.BULK;
@@ -300,6 +311,7 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     if (runningQuery != null || scope.isEnded()) {
       return;
     }
+    releaseIdleSlot();
     Scope query = startQueryOperation();
     service.queryLogForStream(
         query,
@@ -344,15 +356,31 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     advance();
   }
 
-  /** Returns true if delivered pages wait in the queue of a callback executor. */
+  /** Returns true if delivered pages wait for a thread of the application. */
   boolean isDeferred() {
-    return subscriber instanceof DeferredSubscriber;
+    return deliveryMode != DeliveryMode.DIRECT;
+  }
+
+  DeliveryMode getDeliveryMode() {
+    return deliveryMode;
+  }
+
+  /** Returns true if a reserve slot covers the records up to {@link #getBatchEnd}. */
+  boolean hasBatchSlot() {
+    return batchCharge.hasSlot();
+  }
+
+  long getBatchEnd() {
+    return assembler.getBatchEnd();
   }
 
   /** See {@link DeferredSubscriber#requestTurn}. Runs {@code onTurn} on the event loop. */
   void requestTurn(CompletableFuture<?> turnEnd, Runnable onTurn) {
-    ((DeferredSubscriber<?>) subscriber)
-        .requestTurn(turnEnd, () -> dispatcher.executeStreamTask(onTurn));
+    if (subscriber instanceof DeferredSubscriber<?> deferred) {
+      deferred.requestTurn(turnEnd, () -> dispatcher.executeStreamTask(onTurn));
+    } else {
+      onTurn.run();
+    }
   }
 
   /** Returns null if the follower must drop a push of {@code sizeBytes} and stop further ones. */
@@ -376,17 +404,65 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     if (!records.isEmpty()) {
       lossDetector.setLastRecord(records.get(records.size() - 1));
     }
+    boolean isAtBatchStart = assembler.getHeldCount() == 0;
     List<LogRecord> page = assembler.addRecords(records);
     // R30: a batch is committed as a unit, so the rest of it exists even beyond the requested
     // range.
     endSequence = Math.max(endSequence, assembler.getBatchEnd());
+    if (page.isEmpty()) {
+      if (charge.hasSlot()) {
+        batchCharge.mergeCharge(charge);
+      }
+    } else {
+      charge.mergeCharge(batchCharge);
+      boolean isTailPage = follower != null && retainedSubscriber == null && view != null;
+      readyPages.add(
+          new ReadyPage(isTailPage ? new TailPage(page, getView().entry()) : page, charge));
+    }
     reportAssembly();
+    boolean isDropped = !tryChargeHeldRecords(charge);
     if (page.isEmpty()) {
       charge.release();
-    } else if (follower != null && retainedSubscriber == null && view != null) {
-      readyPages.add(new ReadyPage(new TailPage(page, view.entry()), charge));
-    } else {
-      readyPages.add(new ReadyPage(page, charge));
+    }
+    if (page.isEmpty() ? isDropped : isAtBatchStart) {
+      prefetcher.setNeedsSlot(page.isEmpty());
+    }
+  }
+
+  /** Returns false if it has dropped them. {@code source} is the charge of their page. */
+  private boolean tryChargeHeldRecords(PageCharge source) {
+    if (assembler.getHeldCount() == 0
+        || (retainedSubscriber != null && isAssembling)
+        || batchCharge.tryRaiseCharge(assembler.computeHeldBytes(), source)) {
+      return true;
+    }
+    dropHeldRecords();
+    prefetcher.reset();
+    if (follower != null) {
+      follower.cancelSegmentSubscription();
+    }
+    return false;
+  }
+
+  /** Makes the stream read them again, as pages. The caller discards the later pages. */
+  void dropHeldRecords() {
+    extendViewToBatchEnd();
+    nextSequence = getUnreadSequence();
+    assembler.dropHeldRecords();
+    batchCharge.release();
+  }
+
+  /** R30: one committed record proves that its whole batch is committed. */
+  private void extendViewToBatchEnd() {
+    if (view != null && view.endSequence() < assembler.getBatchEnd()) {
+      view = view.withEnd(assembler.getBatchEnd(), false);
+    }
+  }
+
+  /** A stream that waits for anything but a page would keep its slot from other streams. */
+  private void releaseIdleSlot() {
+    if (hasBatchSlot() && !prefetcher.isFetching()) {
+      dropHeldRecords();
     }
   }
 
@@ -409,10 +485,17 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
       return;
     }
     // The pushes may have ended inside a batch.
+    boolean wasAssembling = isAssembling;
     reportAssembly();
+    if (wasAssembling && !isAssembling) {
+      tryChargeHeldRecords(new PageCharge(service));
+    }
     deliverPages();
     if (scope.isEnded() || !readyPages.isEmpty()) {
       return;
+    }
+    if (hasBatchSlot()) {
+      extendViewToBatchEnd();
     }
     long committedEnd = Math.min(endSequence, view.endSequence());
     if (follower != null && follower.receivesPushes()) {
@@ -532,6 +615,8 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     service.removeStream(this);
     readyPages.forEach(page -> page.charge.release());
     readyPages.clear();
+    assembler.dropHeldRecords();
+    batchCharge.release();
     stopRequests();
   }
 

@@ -4,6 +4,7 @@ import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.RecordIterator;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
+import io.puffinwal.client.internal.cluster.DeferredSubscriber;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -15,8 +16,8 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Iterates over a replay. It requests a page only when it needs one, so all prefetched pages stay
- * within the client's read-ahead budget. Only {@link #close} is thread-safe.
+ * Iterates over a replay. It requests a page only when it needs one, and keeps its charge until the
+ * application has taken the last record. Only {@link #close} is thread-safe.
  */
 public final class ReplayIterator implements RecordIterator {
   private final String logName;
@@ -26,6 +27,13 @@ public final class ReplayIterator implements RecordIterator {
   private final Semaphore signals = new Semaphore(0);
 
   private volatile @Nullable List<LogRecord> receivedPage;
+
+  /** Completes when the iterating thread has received the requested page. */
+  private volatile CompletableFuture<Void> pageReceipt = new CompletableFuture<>();
+
+  /** Completes when the application has taken the last record of that page. */
+  private volatile CompletableFuture<Void> pageEnd = new CompletableFuture<>();
+
   private volatile @Nullable Throwable failure;
   private volatile @Nullable ClosedException closeCause;
   private Iterator<LogRecord> records = Collections.emptyIterator();
@@ -61,7 +69,12 @@ public final class ReplayIterator implements RecordIterator {
     if (!hasNext()) {
       throw new NoSuchElementException("Replay has no further record: log=" + logName);
     }
-    return records.next();
+    LogRecord record = records.next();
+    if (!records.hasNext()) {
+      records = Collections.emptyIterator();
+      pageEnd.complete(null);
+    }
+    return record;
   }
 
   @Override
@@ -72,11 +85,14 @@ public final class ReplayIterator implements RecordIterator {
   private void cancelReplay(String message) {
     closeCause = new ClosedException(message);
     var unused = subscription.thenAccept(Flow.Subscription::cancel);
+    pageEnd.complete(null);
     signals.release();
   }
 
   private void waitForPage() {
     ApplicationCalls.checkNotIoThread("RecordIterator.hasNext", "replayRecords");
+    pageReceipt = new CompletableFuture<>();
+    pageEnd = new CompletableFuture<>();
     var unused = subscription.thenAccept(stream -> stream.request(1));
     try {
       signals.acquire();
@@ -88,9 +104,32 @@ public final class ReplayIterator implements RecordIterator {
     receivedPage = null;
     isEnded = page == null;
     records = page == null ? Collections.emptyIterator() : page.iterator();
+    pageReceipt.complete(null);
   }
 
-  private final class PageSubscriber implements Flow.Subscriber<List<LogRecord>> {
+  final class PageSubscriber implements DeferredSubscriber<List<LogRecord>> {
+    @Override
+    public void queuePage(List<LogRecord> page, Runnable onDequeued) {
+      var unused = pageEnd.thenRun(onDequeued);
+      onNext(page);
+      if (closeCause != null) {
+        // The close may have completed an earlier pageEnd.
+        pageEnd.complete(null);
+      }
+    }
+
+    /** An iterator has demand only while its thread waits. */
+    @Override
+    public void requestTurn(CompletableFuture<?> turnEnd, Runnable onTurn) {
+      onTurn.run();
+    }
+
+    /** If the thread has taken the whole page by now, the page's charge has released the slot. */
+    @Override
+    public void holdThread(Runnable onThreadHeld) {
+      var unused = pageReceipt.thenRun(onThreadHeld);
+    }
+
     @Override
     public void onSubscribe(Flow.Subscription stream) {
       subscription.complete(stream);

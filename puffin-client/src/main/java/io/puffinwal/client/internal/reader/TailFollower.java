@@ -291,7 +291,7 @@ final class TailFollower {
     }
   }
 
-  private void cancelSegmentSubscription() {
+  void cancelSegmentSubscription() {
     if (segmentSubscription != null) {
       segmentSubscription.cancel();
       segmentSubscription = null;

@@ -16,10 +16,12 @@ import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.append.AppendBody;
 import io.puffinwal.client.internal.append.AppendQueue;
+import io.puffinwal.client.internal.append.OutcomeCharge;
 import io.puffinwal.client.internal.cluster.AppendFuture;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.OutcomeBacklog;
+import io.puffinwal.client.internal.cluster.SharedFuture;
 import io.puffinwal.client.internal.reader.LogView;
 import io.puffinwal.client.internal.reader.RecordPositions;
 import io.puffinwal.client.internal.reader.ReplayIterator;
@@ -56,10 +58,13 @@ public final class WriterHandle implements LogWriter {
   /** R30: whether a batch has passed the check of the feature level, which is never lowered. */
   private volatile boolean hasEnabledBatches;
 
+  private final CompletableFuture<PuffinException> termination;
+
   WriterHandle(WriterContext context, OwnedLog log, LogName name, MetadataEntry entry) {
     this.context = context;
     this.log = log;
     queue = log.getQueue();
+    termination = SharedFuture.followSource(log.getTermination());
     blockingAppender = new BlockingAppender(this, context, queue, this::waitForBodyCapacity);
     this.name = name.toString();
     openedEntry = entry;
@@ -284,7 +289,10 @@ public final class WriterHandle implements LogWriter {
 
   /** Returns a backlog that this writer's metrics include from now on. */
   public OutcomeBacklog createOutcomeBacklog() {
-    OutcomeBacklog backlog = new OutcomeBacklog(context.cluster().getLoop()::getNanoTime);
+    OutcomeBacklog backlog =
+        new OutcomeBacklog(
+            context.cluster().getLoop()::getNanoTime,
+            new OutcomeCharge(context.scheduler().getBudget(), context.dispatcher()));
     queue.setOutcomeBacklog(backlog);
     return backlog;
   }
@@ -382,7 +390,7 @@ public final class WriterHandle implements LogWriter {
 
   @Override
   public CompletableFuture<PuffinException> waitForTermination() {
-    return log.getTermination().copy();
+    return termination;
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.client.internal.append.AppendQueue;
+import io.puffinwal.client.internal.append.FingerprintBuilder;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.VoterRoute;
@@ -11,7 +12,6 @@ import io.puffinwal.client.internal.quorum.AppendCall;
 import io.puffinwal.client.internal.quorum.QuorumBackoff;
 import io.puffinwal.client.internal.quorum.SegmentRecovery;
 import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
-import io.puffinwal.client.internal.reader.BatchAssembler;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
@@ -219,7 +219,7 @@ final class WriterRecovery {
                 attempt,
                 segment,
                 marker.end(),
-                new BatchAssembler(),
+                new FingerprintBuilder(),
                 () -> onRecovered.accept(change, reservedEnd));
           }
         },
@@ -234,18 +234,23 @@ final class WriterRecovery {
    * them for a further connection.
    */
   private void compareTail(
-      Scope attempt, Segment segment, long endIndex, BatchAssembler assembler, Runnable onEqual) {
+      Scope attempt,
+      Segment segment,
+      long endIndex,
+      FingerprintBuilder batchPart,
+      Runnable onEqual) {
     if (attempt.isEnded()) {
       return;
     }
     QuorumLogId id = segment.getId(queue.getName());
-    long startIndex = queue.getCommittedEnd() + assembler.getHeldCount() - segment.startSequence();
+    long startIndex =
+        queue.getCommittedEnd() + batchPart.getRecordCount() - segment.startSequence();
     if (startIndex >= endIndex) {
       attempt.end();
       onEqual.run();
       return;
     }
-    Runnable compareRest = () -> compareTail(attempt, segment, endIndex, assembler, onEqual);
+    Runnable compareRest = () -> compareTail(attempt, segment, endIndex, batchPart, onEqual);
     NodeChannel channel =
         cluster.getControlRoute(id.partition()).findResponsiveChannel(readCount++);
     if (channel == null) {
@@ -267,7 +272,7 @@ final class WriterRecovery {
             lease.checkFencing();
             backoff.scheduleRetry(cluster.getLoop(), compareRest);
           } else if (commitEqualBatches(
-              assembler.addRecords(context.reads().convertRecords(id.name(), segment, batch)))) {
+              batchPart, context.reads().convertRecords(id.name(), segment, batch))) {
             compareRest.run();
           } else {
             onClone.run();
@@ -276,8 +281,14 @@ final class WriterRecovery {
   }
 
   /** Returns false at the first batch that differs from the first pending append. */
-  private boolean commitEqualBatches(List<LogRecord> page) {
-    return BatchAssembler.splitBatches(page).stream().allMatch(queue::commitIfEqual);
+  private boolean commitEqualBatches(FingerprintBuilder batchPart, List<LogRecord> page) {
+    for (LogRecord record : page) {
+      batchPart.addRecord(record);
+      if (record.endsBatch() && !queue.commitIfEqual(batchPart.takeFingerprint())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
