@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -179,7 +180,7 @@ class ClientMemoryScenarioTest extends DirectClientScenario {
     int acceptedCount = 0;
     for (int round = 0; round < 20; round++) {
       for (LogWriter writer : writers) {
-        acceptedCount += appendUntilRefused(100, () -> writer.appendRecord(new byte[1]));
+        acceptedCount += appendUntilRefused(100, () -> writer.appendRecord(new byte[1])).size();
       }
       runMillis(100);
     }
@@ -220,7 +221,8 @@ class ClientMemoryScenarioTest extends DirectClientScenario {
     cluster.listNodes().forEach(node -> node.getProcess().pause());
     List<CompletableFuture<Long>> appends = new ArrayList<>();
     for (LogWriter writer : writers) {
-      appendUntilRefused(1, () -> appends.add(writer.appendBatch(LARGEST_BATCH.subList(0, 400))));
+      appends.addAll(
+          appendUntilRefused(1, () -> writer.appendBatch(LARGEST_BATCH.subList(0, 400))));
     }
     runMillis(8_000);
 
@@ -286,16 +288,17 @@ class ClientMemoryScenarioTest extends DirectClientScenario {
         .sum();
   }
 
-  private static int appendUntilRefused(int maxCount, Runnable append) {
-    int count = 0;
+  private static List<CompletableFuture<Long>> appendUntilRefused(
+      int maxCount, Supplier<CompletableFuture<Long>> append) {
+    List<CompletableFuture<Long>> accepted = new ArrayList<>();
     try {
-      for (; count < maxCount; count++) {
-        append.run();
+      while (accepted.size() < maxCount) {
+        accepted.add(append.get());
       }
     } catch (BackpressureException expected) {
-      // The count is the result.
+      // The accepted appends are the result.
     }
-    return count;
+    return accepted;
   }
 
   private <T> T waitForQueuedResult(CompletableFuture<T> future) {

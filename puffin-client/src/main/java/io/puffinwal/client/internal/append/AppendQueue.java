@@ -434,7 +434,7 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
    * append at its sequence. The appender must be closed.
    */
   public boolean commitIfEqual(List<LogRecord> batch) {
-    return commitIfEqual(FingerprintBuilder.computeFingerprint(batch));
+    return commitIfEqual(AppendFingerprint.Builder.computeFingerprint(batch));
   }
 
   /** Like {@link #commitIfEqual(List)}, with the fingerprint of the committed append. */

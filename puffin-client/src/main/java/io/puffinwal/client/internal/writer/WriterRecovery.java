@@ -3,8 +3,8 @@ package io.puffinwal.client.internal.writer;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.UnavailableException;
+import io.puffinwal.client.internal.append.AppendFingerprint;
 import io.puffinwal.client.internal.append.AppendQueue;
-import io.puffinwal.client.internal.append.FingerprintBuilder;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.VoterRoute;
@@ -219,7 +219,7 @@ final class WriterRecovery {
                 attempt,
                 segment,
                 marker.end(),
-                new FingerprintBuilder(),
+                new AppendFingerprint.Builder(),
                 () -> onRecovered.accept(change, reservedEnd));
           }
         },
@@ -237,7 +237,7 @@ final class WriterRecovery {
       Scope attempt,
       Segment segment,
       long endIndex,
-      FingerprintBuilder batchPart,
+      AppendFingerprint.Builder batchPart,
       Runnable onEqual) {
     if (attempt.isEnded()) {
       return;
@@ -281,7 +281,7 @@ final class WriterRecovery {
   }
 
   /** Returns false at the first batch that differs from the first pending append. */
-  private boolean commitEqualBatches(FingerprintBuilder batchPart, List<LogRecord> page) {
+  private boolean commitEqualBatches(AppendFingerprint.Builder batchPart, List<LogRecord> page) {
     for (LogRecord record : page) {
       batchPart.addRecord(record);
       if (record.endsBatch() && !queue.commitIfEqual(batchPart.takeFingerprint())) {

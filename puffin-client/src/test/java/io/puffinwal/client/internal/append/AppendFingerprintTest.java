@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class FingerprintBuilderTest {
+final class AppendFingerprintTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 1000})
   void matchesOnlyTheWholeAppendWithItsTimestamp(int batchSize) {
@@ -21,7 +21,7 @@ final class FingerprintBuilderTest {
     var expected =
         new AppendFingerprint(batchSize, body.length, AppendChecksums.finishCrc(crc, 7), 7);
 
-    FingerprintBuilder builder = new FingerprintBuilder();
+    AppendFingerprint.Builder builder = new AppendFingerprint.Builder();
     for (int round = 0; round < 2; round++) {
       batch.forEach(builder::addRecord);
       assertThat(builder.takeFingerprint()).isEqualTo(expected);
