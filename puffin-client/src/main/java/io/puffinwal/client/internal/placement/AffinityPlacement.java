@@ -52,7 +52,6 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(1);
   private static final int POLL_STEP_PERCENT = 3;
-  private static final int MAX_FALLBACK_CANDIDATE_COUNT = 64;
 
   /** A node is left if its delay is this multiple of that of another one in its zone. */
   static final int SLOWNESS_FACTOR = 2;
@@ -116,19 +115,11 @@ public final class AffinityPlacement implements Placement, Watcher {
       return preferredPartition;
     }
     if (fallbackPartition < 0 || !mayBeUsable(fallbackPartition)) {
-      fallbackPartition = findUsablePartition(metadataLogId.partition());
+      fallbackPartition =
+          FallbackSearch.findUsablePartition(
+              cluster.getState(), metadataLogId.partition(), this::mayBeUsable);
     }
     return fallbackPartition;
-  }
-
-  /** This client may reach the voters of {@code firstPartition} only through forwarders. */
-  private int findUsablePartition(int firstPartition) {
-    int partitionCount = cluster.getState().partitions().size();
-    return IntStream.range(0, Math.min(partitionCount, MAX_FALLBACK_CANDIDATE_COUNT))
-        .map(offset -> (firstPartition + offset) % partitionCount)
-        .filter(this::mayBeUsable)
-        .findFirst()
-        .orElse(firstPartition);
   }
 
   @Override

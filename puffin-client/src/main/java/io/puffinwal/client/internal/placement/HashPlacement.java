@@ -30,18 +30,31 @@ public final class HashPlacement implements Placement {
     ClusterState state = cluster.getState();
     int selectedCount = Math.max(1, 2 * state.nodes().size() / state.zones().size());
     if (selectedCount >= state.partitions().size()) {
-      return metadataLogId.partition();
+      return findFallbackPartition(metadataLogId);
     }
     if (stateVersion != state.version()) {
       stateVersion = state.version();
       partitions = selectPartitions(state.partitions(), selectedCount, cluster.getSampleOffset());
     }
     int partition = partitions[Math.floorMod(metadataLogId.getStableHash(), partitions.length)];
-    Route route = cluster.getAppendRoute(partition);
-    boolean isUsable =
-        route.isQuorum(route.getResponsiveZones() | route.getConnectingZones())
-            && cluster.getCallRoute(partition).hasResponsiveQuorum();
-    return isUsable ? partition : metadataLogId.partition();
+    return mayBeUsable(partition) ? partition : findFallbackPartition(metadataLogId);
+  }
+
+  private int findFallbackPartition(QuorumLogId metadataLogId) {
+    return FallbackSearch.findUsablePartition(
+        cluster.getState(), metadataLogId.partition(), this::mayBeUsable);
+  }
+
+  /** An unused append channel counts as responsive, so the control channels are evidence too. */
+  private boolean mayBeUsable(int partition) {
+    Route appendRoute = cluster.getAppendRoute(partition);
+    return appendRoute.isQuorum(
+        selectReachableZones(appendRoute)
+            & selectReachableZones(cluster.getControlRoute(partition)));
+  }
+
+  private static int selectReachableZones(Route route) {
+    return route.getResponsiveZones() | route.getConnectingZones();
   }
 
   @Override
