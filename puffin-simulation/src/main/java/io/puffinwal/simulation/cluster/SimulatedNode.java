@@ -151,6 +151,11 @@ public final class SimulatedNode {
     sessionLimits = sessionLimits.withMaxReplicaCount(maxReplicaCount);
   }
 
+  /** Sets the heap at which this node's joins and repair stop, from its next start on. */
+  public void setMaxReplicaBytes(long maxReplicaBytes) {
+    sessionLimits = sessionLimits.withMaxReplicaBytes(maxReplicaBytes);
+  }
+
   /** Opens the store, checks its content and starts the node, unless it is up or retired. */
   public void start() {
     if (instance != null || isRetired || !isStartAllowed) {

@@ -3,11 +3,15 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.PlacementPolicy;
+import io.puffinwal.simulation.KnownIssue;
+import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import io.puffinwal.storage.StoreSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.RepeatedTest;
@@ -35,6 +39,15 @@ class CrowdedWritersScenarioTest extends AffinityScenario {
 
   /** Evenly placed writers commit payloads at about 94% of the disks' bandwidth. */
   private static final double MIN_GOODPUT_RATIO = 0.9 * 0.94;
+
+  private static final int WINDOW_SECONDS = 3;
+
+  /** Sorted runs write each retained record twice, so an even share of appends would be 0.47. */
+  private static final double MIN_WINDOW_RATIO = 0.4;
+
+  private static final StoreSettings SMALL_STORE = StoreSettings.createDefault(128 << 20);
+
+  private Duration truncationInterval = Duration.ofSeconds(2);
 
   @RepeatedTest(1)
   void evenlyPlacedWritersKeepTheirGoodput() {
@@ -79,9 +92,47 @@ class CrowdedWritersScenarioTest extends AffinityScenario {
     assertThat(countPath(RarePath.NODE_MARKED_SLOW)).isEqualTo(previousMarkCount);
   }
 
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "KI-490: the rewrite into sorted runs takes most of a saturated disk for seconds",
+      withExceptions = KnownIssue.Reproduced.class)
+  void writersWithoutTruncationKeepTheirGoodput() {
+    assertGoodputWithoutTruncation(SMALL_STORE);
+  }
+
+  /** A node without a memory tier sorts no records. */
+  @RepeatedTest(1)
+  void writersWithoutTruncationKeepTheirGoodputWithoutSortedRuns() {
+    assertGoodputWithoutTruncation(SMALL_STORE.withCacheBytes(0));
+  }
+
+  private void assertGoodputWithoutTruncation(StoreSettings store) {
+    truncationInterval = Duration.ofHours(1);
+    startLightLoad(createSettings(NODES_PER_ZONE).withStore(store));
+    runOverload(LOW_DISK_BYTES_PER_SECOND);
+
+    List<Long> committedBytes = new ArrayList<>();
+    for (int second = 0; second <= 12; second++) {
+      committedBytes.add(sumCommittedBytes());
+      runMillis(1000);
+    }
+
+    for (int second = WINDOW_SECONDS; second < committedBytes.size(); second++) {
+      double goodputRatio =
+          (double) (committedBytes.get(second) - committedBytes.get(second - WINDOW_SECONDS))
+              / (WINDOW_SECONDS * NODES_PER_ZONE * LOW_DISK_BYTES_PER_SECOND);
+      KnownIssue.assertFixed(() -> assertThat(goodputRatio).isGreaterThan(MIN_WINDOW_RATIO));
+    }
+  }
+
   private void startLightLoad() {
+    startLightLoad(createLargeSettings(NODES_PER_ZONE));
+  }
+
+  private void startLightLoad(ClusterSettings settings) {
     expectsProgress = false;
-    startCluster(createLargeSettings(NODES_PER_ZONE).withPartitionCount(64));
+    startCluster(settings.withPartitionCount(64));
     addWriters(CLIENT_COUNT, PlacementPolicy.AFFINITY);
     runMillis(10_000);
   }
@@ -139,7 +190,7 @@ class CrowdedWritersScenarioTest extends AffinityScenario {
     client
         .getProcess()
         .schedulePeriodically(
-            Duration.ofSeconds(2),
+            truncationInterval,
             () -> writers.forEach(writer -> writer.truncateLog(writer.getCommittedEndSequence())));
   }
 
