@@ -5,7 +5,10 @@ Topic: recovery. Date: 2027-01-10. Result: KI-8 and KI-9 have two more triggers,
 Found by a model's review of the journal and the manual of 0.4.0. Both triggers are beyond the fault model.
 
 - All disks of a partition are rolled back together with ZooKeeper, and the rebuild finds [a fork that looks lossless](cursors-after-a-lossless-fork.md). That design raised the history number, which was [reverted](history-numbers.md).
-- `rebuild-metadata --accept-unreachable` runs on disks that precede a move of the partition to the unreachable nodes.
+- `rebuild-metadata` runs on restored disks that precede the join of an unreachable node.
+
+The review named `--accept-unreachable` as the second trigger, and a script with that option showed it until joins needed [zone witnesses](whole-zone-witnesses.md). Since then, two scripts whose unreachable nodes were members
+both wait for `trust-disks` after the rebuild, which gives up a disk. The remaining script needs no option.
 
 In the simulator, a running tail then delivers the lost record and the one after its replacement, without an error. A consumer skips the replacement after a late commit without a tag.
 

@@ -6,8 +6,10 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.KnownIssue;
+import io.puffinwal.simulation.cluster.Installations;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.RandomSource;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
@@ -21,6 +23,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class BlockedTombstoneScenarioTest extends DirectClientScenario {
   private static final int MAX_REPLICA_COUNT = 100;
   private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(10);
+
+  private Installations installations = Installations.createCurrent();
+
+  @Override
+  Installations createInstallations() {
+    return installations;
+  }
 
   @Test
   @ExtendWith(FirstSeedResolver.class)
@@ -43,6 +52,27 @@ class BlockedTombstoneScenarioTest extends DirectClientScenario {
     startLimitedCluster();
     stopZoneC();
     dropAntiEntropyToVoterOfZoneA();
+
+    assertTakeoversCommit();
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "KI-486: peers report no voter below feature level 6",
+      withExceptions = KnownIssue.Reproduced.class)
+  void takeoversCommitIfAntiEntropyWithAVoterFailsAtFeatureLevel5() {
+    installations = new Installations(new RandomSource(0), /* oldFraction= */ 1, Duration.ZERO);
+    startLimitedCluster();
+    dropAntiEntropyToVoterOfZoneA();
+
+    assertTakeoversCommit();
+  }
+
+  @RepeatedTest(1)
+  void takeoversCommitAtFeatureLevel5() {
+    installations = new Installations(new RandomSource(0), /* oldFraction= */ 1, Duration.ZERO);
+    startLimitedCluster();
 
     assertTakeoversCommit();
   }

@@ -48,7 +48,7 @@ class UnnoticedLossTest extends LossFixture {
   @ExpectedToFail(
       value = "KI-9: only a given-up disk makes a tail check its last record",
       withExceptions = KnownIssue.Reproduced.class)
-  void tailFailsAfterARebuildWithoutTheHolders() {
+  void tailFailsAfterARebuildFromRestoredDisks() {
     assertTailFails(this::loseRecordInRebuild);
   }
 
@@ -67,9 +67,9 @@ class UnnoticedLossTest extends LossFixture {
 
   @Test
   @ExpectedToFail(
-      value = "KI-8: a rebuild that accepts unreachable nodes resets no consumer",
+      value = "KI-8: a rebuild from restored disks resets no consumer",
       withExceptions = KnownIssue.Reproduced.class)
-  void consumerSkipsNoReplacementAfterARebuildWithoutTheHolders() {
+  void consumerSkipsNoReplacementAfterARebuildFromRestoredDisks() {
     assertConsumerSkipsNoReplacement(this::loseRecordInRebuild);
   }
 
@@ -176,22 +176,22 @@ class UnnoticedLossTest extends LossFixture {
     startNodes(nodeIds);
   }
 
-  /** Rebuilds the metadata from disks that precede the move of all partitions to other nodes. */
+  /** Rebuilds the metadata without c1, from disks that precede that node's join. */
   private void loseRecordInRebuild(String name, Runnable beforeLoss) {
-    List<String> holderIds = nodeIds.stream().filter(id -> !FIRST_NODES.contains(id)).toList();
-    drainNodes(holderIds);
-    var snapshotsByDisk = createSnapshots(FIRST_NODES);
-    setMode(holderIds, NodeInfo.Mode.ACTIVE);
-    drainNodes(FIRST_NODES);
+    List<String> reachableIds = List.of("a0", "a1", "b0", "b1", "c0");
+    drainNodes(List.of("c1"));
+    var snapshotsByDisk = createSnapshots(reachableIds);
+    setMode(List.of("c1"), NodeInfo.Mode.ACTIVE);
+    drainNodes(List.of("c0"));
     openAndAppend(name, "lost");
     beforeLoss.run();
     killNodes(nodeIds);
     snapshotsByDisk.forEach(MemoryDisk::restoreSnapshot);
     cluster.machines.replaceMetadata(Map.of());
-    startNodes(FIRST_NODES);
-    rebuildMetadata(/* acceptsUnreachable= */ true);
+    startNodes(reachableIds);
+    rebuildMetadata(/* acceptsUnreachable= */ false);
     cluster.runFor(SETTLING_DURATION);
-    startNodes(FIRST_NODES);
+    startNodes(reachableIds);
   }
 
   private void loseRecordByFalseStatement(String name, Runnable beforeLoss) {
