@@ -12,6 +12,8 @@ The gateway runs it at each call and once a second, and drains a connection befo
 
 That fix would have turned every expiry into an outage for Python, which read its files once. It now builds a channel for changed files, if they are complete and the key matches.
 
+A tester found that each renewal left a call and a connection behind (`certificate-renewals-leak-write-calls`). Both now end with their last writer, which `test_renewals_leave_no_unused_call` shows.
+
 **Cost.** A gateway's caller with mutual TLS loses its writers when the certificate of their connection expires, and must open them again. A stream cannot move to another connection.
 
 Tests: `removedAuthorityLosesOnlyItsOwnConnections` in `MutualTlsTest`, `closesEachConnectionOfARemovedAuthority` in `ReloadingSslContextTest`, `ZooKeeperProtocolIT`,

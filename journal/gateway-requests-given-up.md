@@ -16,5 +16,6 @@ Appends, truncations and deletions are safe, because their writer's epoch fences
 
 grpc-java exposes no ping, so `CallerPing` uses the Netty handler. Concurrent opens share a ping. The cost is one local round trip per open.
 An open that has started cannot be withdrawn, as in Java. Only fencing tokens order such an open.
+A tester also showed that a cancelled asyncio task's open still runs. That is the documented meaning of a cancellation, as in Java, and the manual now says that closing the client gives an open up.
 
 Test: `test_resumed_gateway_executes_no_request_that_was_given_up` in `test_interruptions.py`.

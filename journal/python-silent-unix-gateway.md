@@ -1,6 +1,6 @@
 # Python never gave up a paused gateway on a Unix socket
 
-Topic: client. Date: 2027-01-10. Result: A health call with a local count of ticks replaces gRPC's pings.
+Topic: client. Date: 2027-01-10. Result: A health call with a local count of ticks complements gRPC's pings.
 
 Found by an independent tester of 0.4.0 (a model): find 6 of the gateway tests, `silent-gateway-on-unix-socket-never-times-out`.
 
@@ -14,6 +14,9 @@ grpcio starts a ping's timeout only after its write, which a full socket never f
 
 The monitor counts its ticks, so a process that was paused or held the GIL gives up no healthy gateway. It costs one health call every 2 s while a call is open.
 
-Test: `test_silent_gateway_on_a_unix_socket_is_given_up` in `test_interruptions.py`.
+*Wrong guess:* the monitor makes the pings redundant. A stopping gateway sends GOAWAY, after which the health call uses another connection, and a tester's append had no outcome after 75 s (`gateway-silent-during-drain-hangs-python`).
+The pings are back. Neither mechanism covers a gateway that is paused during its drain while its Unix socket is full.
+
+Tests: `test_gateway_that_falls_silent_while_it_stops_is_given_up` and `test_silent_gateway_on_a_unix_socket_is_given_up` in `test_interruptions.py`.
 
 The scripts of these finds pass. The tests of the bug fail on 0.4.0.

@@ -6,9 +6,11 @@ import itertools
 import json
 import random
 import signal
+import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -208,12 +210,15 @@ def test_asyncio_termination_is_exact_and_survives_timeouts(gateway, client, log
     asyncio.run(watch_writer())
 
 
-def test_deletion_first_commits_the_queued_appends(gateway, client, log_name):
+def test_deletion_first_commits_the_queued_appends_through_an_outage(cluster, client, log_name):
     writer = client.open_writer(log_name)
-    # The gateway's own client accepts only 4,096 appends of a log at a time.
-    with pause_processes([gateway.process.pid]):
-        outcomes = [writer.submit_record(b"") for _ in range(20_000)]
-    writer.delete_log()
+    with ThreadPoolExecutor() as executor:
+        with cluster.lose_majority():
+            # The gateway's own client accepts only 4,096 appends of a log at a time.
+            outcomes = [writer.submit_record(b"") for _ in range(20_000)]
+            deletion = executor.submit(writer.delete_log)
+            time.sleep(7)  # The outage is longer than a deletion waits for refused appends.
+        deletion.result()
     assert [outcome.result(0) for outcome in outcomes] == list(range(20_000))
     assert client.open_writer(log_name).settled_end_sequence == 20_000
 
@@ -280,14 +285,34 @@ def test_unread_replays_buffer_little(client, log_name):
     assert get_resident_bytes() - start_bytes < 60 << 20
 
 
-def test_exit_closes_the_open_clients(gateway, log_name):
+def test_exit_keeps_a_client_usable_and_runs_no_destructor_of_a_call(gateway, log_name):
     script = f"""
-import atexit
-atexit.register(lambda: print(type(writer.termination.result({TIMEOUT_SECONDS // 2})).__name__))
+import atexit, os
+atexit.register(lambda: print(writer.append_record(b"last", {TIMEOUT_SECONDS // 2}), flush=True))
 import puffinwal
-writer = puffinwal.Client({gateway.address!r}).open_writer({log_name!r})
+client = puffinwal.Client({gateway.address!r})
+writer = client.open_writer({log_name!r})
+tail = client.open_reader({log_name!r}).tail_records(0)
+type(tail._call).__del__ = eval("lambda _: write(1, b'destructor')", {{"write": os.write}})
 """
-    assert run_script([sys.executable, "-c"], script).stdout == "ClosedError\n"
+    assert run_script([sys.executable, "-c"], script).stdout == "0\n"
+
+
+def test_gateway_that_falls_silent_while_it_stops_is_given_up(cluster, log_name):
+    with Gateway(cluster, find_free_address()) as gateway, puffinwal.Client(gateway.address) as client:
+        writer = client.open_writer(log_name)
+        with cluster.lose_majority():
+            outcome = writer.submit_record(b"pending")
+            writer.raise_timestamp(1)  # The gateway has accepted the append.
+            gateway.process.terminate()
+            wait_until(lambda: not is_listening(gateway.address))
+            with pause_processes([gateway.process.pid]):
+                assert isinstance(outcome.exception(TIMEOUT_SECONDS), puffinwal.OutcomeUnknownError)
+
+
+def is_listening(address):
+    with suppress(ConnectionError), socket.create_connection(address.split(":")):
+        return True
 
 
 def test_child_of_a_process_with_an_open_client_gets_an_error(gateway, log_name):

@@ -152,3 +152,21 @@ def test_debug_log_has_no_payload(cluster, log_name, monkeypatch):
         assert next(client.open_reader(log_name).replay_records(0))[0].payload == payload
     assert " DEBUG " in gateway.read_log()
     assert payload.hex() not in gateway.read_log().lower()
+
+
+def test_renewals_leave_no_unused_call(cluster, tmp_path, log_name):
+    caller_file, server_file = issue_caller_files(tmp_path), tmp_path / "gateway.pem"
+    flags = ["--listen-certificate", server_file, "--listen-key", server_file, "--listen-ca", tmp_path / "ca.crt"]
+    tls_files = puffinwal.TlsFiles(caller_file, caller_file, tmp_path / "ca.crt")
+
+    def append_record():
+        with suppress(puffinwal.QueueFullError), client.open_writer(log_name) as writer:
+            return writer.append_record(b"record") + 1
+
+    with (
+        Gateway(cluster, find_free_address(), *flags, "--allow-caller", "fraud", "--max-streams=2") as gateway,
+        puffinwal.Client(gateway.address, tls_files=tls_files) as client,
+    ):
+        for record_count in range(1, 6):
+            caller_file.write_bytes(caller_file.read_bytes() + b"\n")
+            assert wait_until(append_record) == record_count

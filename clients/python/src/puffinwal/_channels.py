@@ -1,4 +1,4 @@
-"""The gRPC channels of a client: their certificates, their end at a silent gateway, and at the process's exit."""
+"""The gRPC channels of a client: their certificates and their end at a silent gateway."""
 
 import atexit
 import os
@@ -22,9 +22,14 @@ _CHANNEL_OPTIONS = [
     ("grpc.use_local_subchannel_pool", 1),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # These watch every connection, also that of a stopping gateway, which no health call reaches.
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.keepalive_timeout_ms", 10_000),
+    ("grpc.http2.ping_timeout_ms", 10_000),
+    ("grpc.http2.max_pings_without_data", 0),
     # With probes, gRPC enlarges the window of every read, and buffers whole logs that nobody has asked for yet.
     ("grpc.http2.bdp_probe", 0),
-    ("grpc.http2.lookahead_bytes", 256 << 10),
+    ("grpc.http2.lookahead_bytes", 1 << 20),
 ]
 
 # gRPC's own pings time out only after their write, which a full socket never finishes. The monitor counts its ticks
@@ -64,7 +69,9 @@ class ChannelSet:
         self._entry_by_call: weakref.WeakKeyDictionary[Any, _CallEntry] = weakref.WeakKeyDictionary()
         self._probe_by_channel: dict[grpc.Channel, tuple[grpc.Future, int]] = {}
         self._final_channels: SimpleQueue[set[grpc.Channel]] = SimpleQueue()
-        arguments = (weakref.WeakMethod(self._probe_channels), self._final_channels)
+        self._replaced_channels: set[grpc.Channel] = set()
+        self._retained_objects: list[object] = []
+        arguments = (weakref.WeakMethod(self._probe_channels), self._final_channels, self._retained_objects)
         self._monitor = threading.Thread(target=_run_monitor, args=arguments, name="puffinwal-monitor", daemon=True)
         self._monitor.start()
         _open_channel_sets.add(self)
@@ -103,10 +110,19 @@ class ChannelSet:
         try:
             _abort_calls(calls)
         finally:
-            self._final_channels.put({self._channel, *(entry.channel for _, entry in calls)})
+            self._final_channels.put({self._channel, *self._replaced_channels})
         # A channel closes only after its pending write, which a silent gateway may never read.
         if threading.current_thread() is not self._monitor:
             self._monitor.join(_TICK_SECONDS)
+
+    def retain_calls(self) -> None:
+        """Keeps the calls usable, and their destructors from running, until the process has ended."""
+        with self._lock:
+            self._retained_objects += [self, *self._entry_by_call]
+
+    def _replace_channel(self) -> None:
+        self._replaced_channels.add(self._channel)
+        self._channel = self._create_channel()
 
     def _create_channel(self) -> grpc.Channel:
         if not self._tls_contents:
@@ -121,7 +137,7 @@ class ChannelSet:
                 if (contents := _read_files(self._tls_files)) != self._tls_contents:
                     _validate_files(self._tls_files)
                     self._tls_contents = contents
-                    self._channel = self._create_channel()
+                    self._replace_channel()
 
     def _probe_channels(self) -> None:
         """Ends the calls of each channel whose health call has no answer. A failure is an answer too."""
@@ -129,7 +145,8 @@ class ChannelSet:
             calls = [(call, entry) for call, entry in self._entry_by_call.items() if not call.done()]
             previous_probes, self._probe_by_channel = self._probe_by_channel, {}
             silent_channels = set()
-            for channel in {entry.channel for _, entry in calls}:
+            used_channels = {entry.channel for _, entry in calls}
+            for channel in used_channels:
                 probe, tick_count = previous_probes.get(channel, (None, 0))
                 if probe is None or probe.done():
                     check_health: Any = channel.unary_unary("/grpc.health.v1.Health/Check")
@@ -139,16 +156,20 @@ class ChannelSet:
                 else:
                     silent_channels.add(channel)
             if self._channel in silent_channels and not self.is_closed:
-                self._channel = self._create_channel()
+                self._replace_channel()
+            ended_channels = self._replaced_channels - (used_channels - silent_channels)
+            self._replaced_channels -= ended_channels
         _abort_calls([(call, entry) for call, entry in calls if entry.channel in silent_channels])
-        for channel in silent_channels:
+        for channel in ended_channels:
             threading.Thread(target=channel.close, name="puffinwal-close", daemon=True).start()
 
 
 def _run_monitor(
-    probe_channels: weakref.WeakMethod[Callable[[], None]], final_channels: SimpleQueue[set[grpc.Channel]]
+    probe_channels: weakref.WeakMethod[Callable[[], None]],
+    final_channels: SimpleQueue[set[grpc.Channel]],
+    _retained_objects: list[object],
 ) -> None:
-    """Runs until its ChannelSet is closed or unreachable."""
+    """Runs until its ChannelSet is closed or unreachable. Finalization frees nothing that its frame references."""
     while True:
         try:
             channels = final_channels.get(timeout=_TICK_SECONDS)
@@ -193,10 +214,13 @@ def _handle_fork() -> None:
 
 
 @atexit.register
-def _close_channel_sets() -> None:
-    """Finalization stops the daemon threads, after which the destructor of a call can wait for their locks."""
+def _retain_calls() -> None:
+    """Finalization stops the daemon threads, after which the destructor of a call can wait for their locks.
+
+    Closing the clients instead would break the exit handlers that run later, such as that of `logging`.
+    """
     for channel_set in list(_open_channel_sets):
-        channel_set.close()
+        channel_set.retain_calls()
 
 
 os.register_at_fork(after_in_child=_handle_fork)

@@ -105,8 +105,10 @@ class Client:
         with self._lock:
             stream = self._write_stream
             if stream is None or not stream.accepts_writers():
+                if stream is not None:
+                    stream.end_when_unused()
                 stream = self._write_stream = WriteStream(self._connection, self._max_pending_bytes)
-        return stream.start_open(log_name, fencing_token)
+            return stream.start_open(log_name, fencing_token)
 
     def _start_resolve(self, log_name: str, epoch: int, sequence: int) -> Future[AppendOutcome]:
         def decode_resolve_failure(failure: pb.Failure) -> Exception:

@@ -71,11 +71,22 @@ class WriteStream(Stream):
         self._response_count = 0
         self._response_limit = 0
         self._deferred_requests: deque[pb.WriteCommand] = deque()
+        self._is_replaced = False
         super().__init__(connection, "Write")
 
     def accepts_writers(self) -> bool:
         """The gateway ends a call when its certificate expires, so new writers need one with the renewed files."""
         return self.end_cause is None and self._connection.is_current(self._call)
+
+    def end_when_unused(self) -> None:
+        """The caller opens no further writer on this stream."""
+        self._is_replaced = True
+        self._end_if_unused()
+
+    def _end_if_unused(self) -> None:
+        with self.lock:
+            if self._is_replaced and not self.writers and not self._pending_replies:
+                self.send_command(None)
 
     def start_open(self, log_name: str, fencing_token: int | None) -> Future["Writer"]:
         def add_writer(reply: pb.WriteReply) -> Writer:
@@ -127,7 +138,7 @@ class WriteStream(Stream):
                 if request_bytes >= _TARGET_REQUEST_BYTES or commands.empty():
                     break
                 command = commands.get()
-            if command is None:  # Only the end of the call sends it.
+            if command is None:  # The call has ended, or has no writer left.
                 return
             yield request
             if request_bytes < _TARGET_REQUEST_BYTES and (delay := next_request_time - time.monotonic()) > 0:
@@ -155,6 +166,8 @@ class WriteStream(Stream):
             if progress.HasField("stop"):
                 writer._stop_writer(decode_failure(progress.stop.cause), progress.stop.rejected_start_sequence)
             writer._signal_capacity_change()
+        if self._is_replaced:
+            self._end_if_unused()
 
     def _handle_end(self, cause: Exception) -> None:
         with self.lock:

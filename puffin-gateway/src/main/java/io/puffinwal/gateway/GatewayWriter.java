@@ -40,7 +40,7 @@ final class GatewayWriter {
       CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Runnable::run);
   static final int RECORD_OVERHEAD_BYTES = 128;
 
-  /** A deletion gives the queued appends up after 5 s without a commit. */
+  /** A deletion gives refused appends up after 5 s without a commit. */
   private static final int MAX_STALLED_CHECK_COUNT = 25;
 
   /** An append without its message's unknown fields, which the cost would omit. */
@@ -74,6 +74,8 @@ final class GatewayWriter {
 
   /** Null until a deletion is requested. Appends that follow the request are rejected. */
   private @Nullable CompletableFuture<Void> deletion;
+
+  private long deletionEndSequence;
 
   private boolean hasTerminated;
   private boolean isStorageCheckScheduled;
@@ -144,10 +146,11 @@ final class GatewayWriter {
     abortWriter(new ClosedException("Writer is closed: log=" + writer.getName()));
   }
 
-  /** Submits the queued appends first, unless the earlier ones have stopped committing. */
+  /** Waits for the earlier appends, unless the nodes keep refusing them for lack of space. */
   CompletableFuture<Void> deleteLog() {
     if (deletion == null) {
       deletion = new CompletableFuture<>();
+      deletionEndSequence = nextSequence;
       continueDeletion(deletion, committedEndSequence, 0);
     }
     return deletion;
@@ -155,8 +158,13 @@ final class GatewayWriter {
 
   private void continueDeletion(
       CompletableFuture<Void> result, long previousEndSequence, int stalledCheckCount) {
-    int checkCount = committedEndSequence == previousEndSequence ? stalledCheckCount + 1 : 0;
-    if (!queue.isEmpty() && checkCount <= MAX_STALLED_CHECK_COUNT) {
+    if (stopCause != null) {
+      result.completeExceptionally(stopCause);
+      return;
+    }
+    boolean isStalled = committedEndSequence == previousEndSequence && writer.isStorageFull();
+    int checkCount = isStalled ? stalledCheckCount + 1 : 0;
+    if (committedEndSequence < deletionEndSequence && checkCount <= MAX_STALLED_CHECK_COUNT) {
       long endSequence = committedEndSequence;
       STORAGE_CHECK_TIMER.execute(
           () -> tracker.executeTask(() -> continueDeletion(result, endSequence, checkCount)));

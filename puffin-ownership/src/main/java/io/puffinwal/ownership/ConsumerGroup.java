@@ -62,6 +62,10 @@ public final class ConsumerGroup implements AutoCloseable {
 
   // Used only on the loop. The membership is null from a poll timeout until the next poll.
   private @Nullable Membership membership;
+
+  /** Unlike {@link #membership}, it stays after the member has left. */
+  private @Nullable Membership lastMembership;
+
   private boolean isLeaving;
 
   // Guarded by this.
@@ -239,6 +243,10 @@ public final class ConsumerGroup implements AutoCloseable {
       return;
     }
     Membership joining = membershipFactory.apply(slots);
+    if (lastMembership != null) {
+      joining.inheritFirstEpoch(lastMembership);
+    }
+    lastMembership = joining;
     membership = joining;
     var unused = joining.getAdmission().thenAccept(admission::complete);
     scope.handleResult(joining.getReplacement(), this::stop, this::stop);

@@ -178,6 +178,24 @@ class ConsumerGroupTest {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void instanceThatPollsAgainDoesNotStopItsReplacement() {
+    simulation.configuration = builder -> builder.setPollTimeout(Duration.ofSeconds(4));
+    SimulatedInstance replaced = simulation.startGroup(2).getFirst();
+    Runnable unblock = replaced.blockApplication();
+    base.waitUntil(() -> replaced.listSlots().isEmpty());
+    base.runMillis(5000);
+    SimulatedInstance replacement = simulation.startInstance(replaced.name, 1);
+    base.waitUntil(() -> !replacement.listSlots().isEmpty());
+
+    unblock.run();
+    base.waitUntil(() -> replaced.failure != null || replacement.failure != null);
+
+    assertThat(replacement.failure).isNull();
+    assertThat(replaced.failure).hasMessageContaining("memberName=" + replaced.name);
+    replaced.isLeaving = true;
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void dropStopsAllInstances() {
     List<SimulatedInstance> instances = simulation.startGroup(2);
 

@@ -64,7 +64,7 @@ final class HeartbeatWriter {
         context.client().openWriter(logName),
         writer -> {
           lastTickNanos = hasOpened ? lastTickNanos : scope.getNanoTime();
-          firstEpoch = hasOpened ? firstEpoch : writer.getEpoch();
+          firstEpoch = firstEpoch == 0 ? writer.getEpoch() : firstEpoch;
           hasOpened = true;
           session = new Session(writer);
           session.start();
@@ -75,6 +75,10 @@ final class HeartbeatWriter {
   /** See {@link Heartbeat#firstEpoch}. */
   long getFirstEpoch() {
     return firstEpoch;
+  }
+
+  void setFirstEpoch(long epoch) {
+    firstEpoch = epoch;
   }
 
   /** Sends a heartbeat before the next periodic one if it has news for the coordinator. */

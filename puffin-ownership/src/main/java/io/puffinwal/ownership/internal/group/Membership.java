@@ -171,6 +171,14 @@ public final class Membership implements HeartbeatWriter.Listener {
     workers.restartStandbys();
   }
 
+  /**
+   * Keeps this process's position among those with its name, so that joining again does not replace
+   * a later one. Must be called in the task that has created this membership.
+   */
+  public void inheritFirstEpoch(Membership previous) {
+    heartbeats.setFirstEpoch(previous.heartbeats.getFirstEpoch());
+  }
+
   /** A recovery of the log can also add records, so the table must confirm the other process. */
   @Override
   public void handleForeignHeartbeat() {
