@@ -122,9 +122,10 @@ def test_removed_authority_ends_connections_and_sessions_and_renewed_files_are_u
         puffinwal.Client(gateway.address, tls_files=tls_files) as client,
     ):
         context = create_tls_context(old_file, server_authority)
-        with connect_with_tls(gateway.address, context) as connection:
-            assert call_health(connection)
-            session = connection.session
+        for _ in range(30):  # Some of the calls arrive together with the end of their handshake.
+            with connect_with_tls(gateway.address, context) as connection:
+                assert call_health(connection)
+                session = connection.session
         old_writer = client.open_writer(log_name + "-old")
         renewed_file.write_bytes(new_file.read_bytes()[:-200])
         assert client.open_writer(log_name + "-incomplete").append_record(b"first") == 0

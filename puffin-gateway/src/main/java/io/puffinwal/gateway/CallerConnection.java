@@ -3,6 +3,8 @@ package io.puffinwal.gateway;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
 import io.grpc.netty.shaded.io.netty.handler.timeout.IdleStateEvent;
 import io.grpc.netty.shaded.io.netty.handler.timeout.IdleStateHandler;
 import java.util.ArrayDeque;
@@ -23,11 +25,24 @@ final class CallerConnection extends IdleStateHandler {
 
   private static final ThreadLocal<CallerConnection> READING_CONNECTION = new ThreadLocal<>();
 
+  private final class ReadMarker extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      READING_CONNECTION.set(CallerConnection.this);
+      try {
+        context.fireChannelRead(message);
+      } finally {
+        READING_CONNECTION.remove();
+      }
+    }
+  }
+
   private final Channel channel;
 
   /** Each read has at most a page and its end in it. The first task is scheduled. */
   private final Queue<Runnable> pacedTasks = new ArrayDeque<>();
 
+  private boolean hasRead;
   private @Nullable CallerPing ping;
   private @Nullable CertificateMonitor certificateMonitor;
 
@@ -41,14 +56,15 @@ final class CallerConnection extends IdleStateHandler {
     return Objects.requireNonNull(READING_CONNECTION.get());
   }
 
+  /** TLS delivers the input that arrives with the handshake's end in a task of its own. */
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-    READING_CONNECTION.set(this);
-    try {
-      super.channelRead(context, message);
-    } finally {
-      READING_CONNECTION.remove();
+    if (!hasRead) {
+      hasRead = true;
+      ChannelHandlerContext tls = context.pipeline().context(SslHandler.class);
+      context.pipeline().addAfter((tls == null ? context : tls).name(), null, new ReadMarker());
     }
+    super.channelRead(context, message);
   }
 
   /** After a missed ping, gRPC waits to write its last frame, which a full socket never accepts. */
