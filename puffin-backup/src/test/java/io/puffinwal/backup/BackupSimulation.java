@@ -108,7 +108,11 @@ final class BackupSimulation {
     hasBacklogs = seed % 3 == 0;
     cluster.datesLogsInFuture = seed % 5 < 2;
     writesReceipts = seed % 2 == 0;
-    limits = new Compactor.Limits(200 + random.nextInt(3000), random.nextInt(20_000));
+    limits =
+        new Compactor.Limits(
+            200 + random.nextInt(3000),
+            random.nextInt(20_000),
+            seed % 4 == 3 ? 60 : Integer.MAX_VALUE);
     retentionMillis = random.nextBoolean() ? 0 : 2000 + random.nextInt(20_000);
   }
 

@@ -339,7 +339,9 @@ class DataLossRulesTest extends ShardFixture {
     assertThat(records).isEqualTo(createRecords(0, 10 * LONG_RUN_LENGTH));
     store.readCount.set(0);
     readRecords();
-    assertThat(store.readCount).as("one for the timeline, two for each run").hasValue(21);
+    assertThat(store.readCount)
+        .as("one for the timeline, one for the tails, two for each run")
+        .hasValue(22);
   }
 
   @Test

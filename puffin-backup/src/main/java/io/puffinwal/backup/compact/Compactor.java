@@ -1,5 +1,6 @@
 package io.puffinwal.backup.compact;
 
+import io.puffinwal.backup.format.BinarySearch;
 import io.puffinwal.backup.format.Manifest;
 import io.puffinwal.backup.format.RunId;
 import io.puffinwal.backup.format.Shard;
@@ -10,6 +11,7 @@ import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.backup.read.ShardView;
 import io.puffinwal.backup.store.ObjectStore.StoredObject;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -25,9 +27,16 @@ public final class Compactor {
    *
    * @param targetPartBytes the size of a merged run's objects
    * @param maxLongRunBytes larger short runs stay, because each log already has large blocks there
+   * @param maxInputEntryCount bounds the manifests in the heap. Short runs with more entries stay,
+   *     and a base takes no further inputs
    */
-  public record Limits(int targetPartBytes, long maxLongRunBytes) {
+  public record Limits(int targetPartBytes, long maxLongRunBytes, int maxInputEntryCount) {
     public static final Limits DEFAULT = new Limits(64 << 20, 4L << 30);
+
+    /** Allows about 50 MB of manifests. */
+    public Limits(int targetPartBytes, long maxLongRunBytes) {
+      this(targetPartBytes, maxLongRunBytes, 250_000);
+    }
   }
 
   /**
@@ -44,6 +53,7 @@ public final class Compactor {
   /** A base takes this many inputs, and those up to the next bound of a long run. */
   private static final int MAX_BASE_INPUT_COUNT = 256;
 
+  private static final long CACHE_BYTES = 32 << 20;
   private static final int DELETION_CONCURRENCY = 16;
 
   private final Shard shard;
@@ -56,7 +66,7 @@ public final class Compactor {
 
   /** Takes the next step. Returns false if there was none. */
   public boolean runStep(Expiry expiry) throws IOException {
-    return new ShardReader(shard, new ManifestCache())
+    return new ShardReader(shard, new ManifestCache(CACHE_BYTES))
         .runQuery(
             view ->
                 deleteReplacedRuns(view)
@@ -89,6 +99,9 @@ public final class Compactor {
             != runs.get(endIndex - 1).lastNumber() + 1 - longRunLength) {
       return false;
     }
+    if (findInputEndIndex(startIndex, endIndex, view::getManifest) < endIndex) {
+      return false;
+    }
     var merger = new RunMerger(view, startIndex, endIndex, limits.targetPartBytes);
     if (merger.computeInputBytes() > limits.maxLongRunBytes) {
       return false;
@@ -103,22 +116,50 @@ public final class Compactor {
       return false;
     }
     List<RunId> runs = view.getCatalog().runs();
-    int endIndex = 0;
+    List<Integer> boundIndexes = new ArrayList<>();
     for (int index = 0; index < view.getCatalog().countMergedRuns(); index++) {
       if (endsLongRun(runs.get(index)) && !runs.get(index).isBase()) {
-        if (endIndex >= MAX_BASE_INPUT_COUNT
-            || view.getSummaryBefore(index + 1).watermarkMillis() > expiry.horizonMillis) {
+        boundIndexes.add(index + 1);
+        if (index + 1 >= MAX_BASE_INPUT_COUNT) {
           break;
         }
-        endIndex = index + 1;
       }
     }
+    int expiredCount =
+        BinarySearch.findFirstIndex(
+            boundIndexes.size(),
+            at ->
+                view.getSummaryBefore(boundIndexes.get(at)).watermarkMillis()
+                    > expiry.horizonMillis);
+    if (expiredCount == 0) {
+      return false;
+    }
+    int endIndex = boundIndexes.get(expiredCount - 1);
     long stepMillis = view.getSummaryBefore(endIndex).watermarkMillis() - view.getExpiryMillis();
     if (endIndex < MAX_BASE_INPUT_COUNT && stepMillis < Math.max(1, expiry.minStepMillis)) {
       return false;
     }
-    new RunMerger(view, 0, endIndex, limits.targetPartBytes).expireRuns();
+    // The runs before the first bound are inputs whatever their size.
+    int maxEndIndex = findInputEndIndex(boundIndexes.getFirst(), endIndex, view::getEndState);
+    RunMerger.expireRuns(
+        view,
+        boundIndexes.stream().filter(index -> index <= maxEndIndex).toList().getLast(),
+        limits.targetPartBytes);
     return true;
+  }
+
+  /** Returns the index of the first run beyond {@link Limits#maxInputEntryCount}, or endIndex. */
+  private int findInputEndIndex(
+      int startIndex, int endIndex, ConcurrentRequests.Request<Integer, Manifest> readManifest)
+      throws IOException {
+    long entryCount = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      entryCount += readManifest.runRequest(index).countEntries();
+      if (entryCount > limits.maxInputEntryCount) {
+        return index;
+      }
+    }
+    return endIndex;
   }
 
   private boolean deleteReplacedRuns(ShardView view) throws IOException {

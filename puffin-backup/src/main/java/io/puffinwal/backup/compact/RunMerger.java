@@ -5,6 +5,7 @@ import io.puffinwal.backup.format.LogIndex;
 import io.puffinwal.backup.format.LogTail;
 import io.puffinwal.backup.format.LogVersion;
 import io.puffinwal.backup.format.Manifest;
+import io.puffinwal.backup.format.ManifestFilter;
 import io.puffinwal.backup.format.RunId;
 import io.puffinwal.backup.format.RunWriter;
 import io.puffinwal.backup.format.StoredConsumer;
@@ -33,6 +34,16 @@ final class RunMerger {
 
   /** Reads the manifests of the runs from {@code startIndex} to {@code endIndex}, exclusive. */
   RunMerger(ShardView view, int startIndex, int endIndex, int targetPartBytes) throws IOException {
+    this(view, startIndex, endIndex, targetPartBytes, view::getManifest);
+  }
+
+  private RunMerger(
+      ShardView view,
+      int startIndex,
+      int endIndex,
+      int targetPartBytes,
+      ConcurrentRequests.Request<Integer, Manifest> readManifest)
+      throws IOException {
     this.view = view;
     this.startIndex = startIndex;
     this.targetPartBytes = targetPartBytes;
@@ -41,7 +52,7 @@ final class RunMerger {
             view.getShard().store(),
             IntStream.range(startIndex, endIndex).boxed().toList(),
             MANIFEST_READ_CONCURRENCY,
-            view::getManifest);
+            readManifest);
   }
 
   long computeInputBytes() {
@@ -59,11 +70,20 @@ final class RunMerger {
   }
 
   /**
-   * Publishes a base with what a restore to the inputs' last watermark, or to a later time, needs.
-   * The inputs must be the shard's first runs.
+   * Publishes a base with what a restore to the last watermark of the first {@code runCount} runs,
+   * or to a later time, needs. The expired versions never accumulate in the heap.
    */
-  void expireRuns() throws IOException {
-    writeRun(RunId.BASE, List.of(manifests.getLast().getLastUpload()));
+  static void expireRuns(ShardView view, int runCount, int targetPartBytes) throws IOException {
+    UploadSummary lastUpload = view.getSummaryBefore(runCount);
+    var filter = new ManifestFilter(lastUpload.watermarkMillis(), _ -> false);
+    List<RunId> runs = view.getCatalog().runs();
+    new RunMerger(
+            view,
+            0,
+            runCount,
+            targetPartBytes,
+            index -> Manifest.readManifest(view.getShard(), runs.get(index), filter))
+        .writeRun(RunId.BASE, List.of(lastUpload));
   }
 
   private void writeRun(long firstNumber, List<UploadSummary> uploads) throws IOException {

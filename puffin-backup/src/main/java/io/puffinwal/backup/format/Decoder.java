@@ -2,6 +2,9 @@ package io.puffinwal.backup.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -11,26 +14,40 @@ import java.util.function.Supplier;
 
 /** Reads what an {@link Encoder} wrote. Malformed input causes a {@link RuntimeException}. */
 final class Decoder {
+  private static final int STREAM_BUFFER_BYTES = 64 << 10;
+
   private final ByteBuffer buffer;
+  private final InputStream source;
+
+  /** The bytes of {@link #source} that have not reached {@link #buffer}. */
+  private int unreadBytes;
 
   Decoder(byte[] bytes) {
     buffer = ByteBuffer.wrap(bytes);
+    source = InputStream.nullInputStream();
+  }
+
+  /** Reads {@code sizeBytes} of {@code source} through a buffer of a bounded size. */
+  Decoder(InputStream source, int sizeBytes) {
+    buffer = ByteBuffer.allocate(Math.min(sizeBytes, STREAM_BUFFER_BYTES)).limit(0);
+    this.source = source;
+    unreadBytes = sizeBytes;
   }
 
   boolean hasRemaining() {
-    return buffer.hasRemaining();
+    return buffer.hasRemaining() || unreadBytes > 0;
   }
 
   int readInt() {
-    return buffer.getInt();
+    return fillBuffer(Integer.BYTES).getInt();
   }
 
   long readLong() {
-    return buffer.getLong();
+    return fillBuffer(Long.BYTES).getLong();
   }
 
   byte readByte() {
-    return buffer.get();
+    return fillBuffer(Byte.BYTES).get();
   }
 
   boolean readBoolean() {
@@ -43,7 +60,11 @@ final class Decoder {
 
   byte[] readBytes() {
     byte[] bytes = new byte[readLength()];
-    buffer.get(bytes);
+    for (int offset = 0; offset < bytes.length; ) {
+      int length = Math.min(bytes.length - offset, fillBuffer(1).remaining());
+      buffer.get(bytes, offset, length);
+      offset += length;
+    }
     return bytes;
   }
 
@@ -59,11 +80,31 @@ final class Decoder {
     return List.copyOf(values);
   }
 
-  private int readLength() {
+  int readLength() {
     int length = readInt();
-    if (length < 0 || length > buffer.remaining()) {
+    if (length < 0 || length > buffer.remaining() + unreadBytes) {
       throw new BufferUnderflowException();
     }
     return length;
+  }
+
+  /** Returns the buffer, with at least {@code minBytes} remaining. */
+  private ByteBuffer fillBuffer(int minBytes) {
+    if (buffer.remaining() >= minBytes) {
+      return buffer;
+    }
+    buffer.compact();
+    try {
+      int length = Math.min(buffer.remaining(), unreadBytes);
+      int readBytes = source.readNBytes(buffer.array(), buffer.position(), length);
+      unreadBytes -= readBytes;
+      buffer.position(buffer.position() + readBytes).flip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (buffer.remaining() < minBytes) {
+      throw new BufferUnderflowException();
+    }
+    return buffer;
   }
 }

@@ -1,12 +1,17 @@
 package io.puffinwal.backup.format;
 
+import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.puffinwal.backup.store.DamagedObjectException;
 import io.puffinwal.backup.store.ObjectStore;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -29,6 +34,12 @@ final class Envelope {
 
   /** Most envelopes need no second request. */
   private static final int FIRST_READ_BYTES = 64 << 10;
+
+  /** The heap of the process for the larger envelopes that are being read. */
+  private static final int MAX_READ_BYTES =
+      (int) Math.min(MAX_CONTENT_BYTES, Runtime.getRuntime().maxMemory() / 32);
+
+  private static final Semaphore FREE_READ_BYTES = new Semaphore(MAX_READ_BYTES, /* fair= */ true);
 
   private Envelope() {}
 
@@ -67,9 +78,36 @@ final class Envelope {
     int formatVersion = header.getInt();
     int checksumOffset = HEADER_BYTES + Math.clamp(header.getInt(), 0, MAX_CONTENT_BYTES);
     int dataOffset = checksumOffset + Sha256.SIZE_BYTES;
-    if (dataOffset >= FIRST_READ_BYTES) {
-      bytes = store.readRange(key, 0, dataOffset + 1);
+    if (dataOffset < FIRST_READ_BYTES) {
+      return decodeContent(key, bytes, formatVersion, dataOffset, hasData, decode);
     }
+    int reservedBytes = Math.min(dataOffset, MAX_READ_BYTES);
+    try {
+      FREE_READ_BYTES.acquire(reservedBytes);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+    try {
+      bytes = store.readRange(key, 0, dataOffset + 1);
+      return decodeContent(key, bytes, formatVersion, dataOffset, hasData, decode);
+    } finally {
+      FREE_READ_BYTES.release(reservedBytes);
+    }
+  }
+
+  /**
+   * Decompresses incrementally, so that {@code decode} alone determines the heap of the content.
+   */
+  private static <T> T decodeContent(
+      String key,
+      byte[] bytes,
+      int formatVersion,
+      int dataOffset,
+      boolean hasData,
+      BiFunction<Decoder, Integer, T> decode)
+      throws IOException {
+    int checksumOffset = dataOffset - Sha256.SIZE_BYTES;
     if (bytes.length < dataOffset
         || (bytes.length > dataOffset && !hasData)
         || !Arrays.equals(
@@ -82,10 +120,15 @@ final class Envelope {
           "A later release has written this backup: key=%s formatVersion=%d supportedVersion=%d"
               .formatted(key, formatVersion, FORMAT_VERSION_WITH_FLAGS));
     }
-    try {
-      byte[] frame = Arrays.copyOfRange(bytes, HEADER_BYTES, checksumOffset);
-      int contentBytes = Math.clamp(Zstd.getFrameContentSize(frame), 0, MAX_CONTENT_BYTES);
-      return decode.apply(new Decoder(Zstd.decompress(frame, contentBytes)), dataOffset);
+    int frameBytes = checksumOffset - HEADER_BYTES;
+    try (var content =
+        new ZstdInputStreamNoFinalizer(
+            new ByteArrayInputStream(bytes, HEADER_BYTES, frameBytes),
+            RecyclingBufferPool.INSTANCE)) {
+      int contentBytes =
+          Math.clamp(
+              Zstd.getFrameContentSize(bytes, HEADER_BYTES, frameBytes), 0, MAX_CONTENT_BYTES);
+      return decode.apply(new Decoder(content, contentBytes), dataOffset);
     } catch (RuntimeException e) {
       throw new DamagedObjectException(key, "cannot be decoded (" + e + ")");
     }

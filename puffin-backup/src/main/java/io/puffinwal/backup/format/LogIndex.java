@@ -14,11 +14,11 @@ public record LogIndex(String name, LogTail tail, List<LogVersion> versions, Lis
     return blocks.isEmpty() ? tail.getEndSequence() : blocks.getFirst().startSequence();
   }
 
-  static LogIndex decode(Decoder input) {
+  static LogIndex decode(Decoder input, ManifestFilter filter) {
     return new LogIndex(
         input.readString(),
         new LogTail(LogVersion.decode(input), RecordFingerprint.decode(input)),
-        input.readList(() -> LogVersion.decode(input)),
+        filter.decodeVersions(input),
         input.readList(() -> Block.decode(input)));
   }
 

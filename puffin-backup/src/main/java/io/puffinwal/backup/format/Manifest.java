@@ -27,23 +27,34 @@ public record Manifest(
     int partCount,
     int dataOffset) {
 
+  private record Content(UUID timelineId, int shardIndex, int uploadCount, Manifest manifest) {}
+
   public static Manifest readManifest(Shard shard, RunId id) throws IOException {
-    record Content(UUID timelineId, int shardIndex, Manifest manifest) {}
+    return readManifest(shard, id, ManifestFilter.ALL);
+  }
+
+  /** Returns a manifest with only the uploads and versions that {@code filter} keeps. */
+  public static Manifest readManifest(Shard shard, RunId id, ManifestFilter filter)
+      throws IOException {
     Content content =
         Envelope.readContent(
             shard.store(),
             shard.getKey(id),
             /* hasData= */ true,
-            (input, dataOffset) ->
-                new Content(input.readUuid(), input.readInt(), decode(shard, input, dataOffset)));
+            (input, dataOffset) -> decode(shard, input, dataOffset, filter));
     if (!content.timelineId.equals(shard.timeline().id())
         || content.shardIndex != shard.index()
         || !content.manifest.id.equals(id)
-        || content.manifest.uploads.size()
-            != (id.isBase() ? 1 : id.lastNumber() - id.firstNumber() + 1)) {
+        || content.uploadCount != (id.isBase() ? 1 : id.lastNumber() - id.firstNumber() + 1)) {
       throw new DamagedObjectException(shard.getKey(id), "belongs to another key");
     }
     return content.manifest;
+  }
+
+  /** Returns the number of uploads, logs, versions and blocks, which each take about 200 bytes. */
+  public int countEntries() {
+    return uploads.size()
+        + logs.stream().mapToInt(log -> 1 + log.versions().size() + log.blocks().size()).sum();
   }
 
   public String getKey() {
@@ -85,24 +96,34 @@ public record Manifest(
     return block.decodeRecords(key, shard.store().readRange(key, offset, block.sizeBytes()));
   }
 
-  private static Manifest decode(Shard shard, Decoder input, int dataOffset) {
+  private static Content decode(Shard shard, Decoder input, int dataOffset, ManifestFilter filter) {
+    UUID timelineId = input.readUuid();
+    int shardIndex = input.readInt();
     RunId id = new RunId(input.readLong(), input.readLong());
     String previousHash = input.readString();
+    int uploadCount = input.readInt();
     List<UploadSummary> uploads = new ArrayList<>();
-    for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
-      uploads.add(
-          UploadSummary.decode(
-              input, uploads.isEmpty() ? List.of() : uploads.getLast().consumers()));
+    List<StoredConsumer> consumers = List.of();
+    for (int index = 0; index < uploadCount; index++) {
+      UploadSummary upload = UploadSummary.decode(input, consumers);
+      consumers = upload.consumers();
+      if (index == uploadCount - 1 || filter.keepsUpload().test(upload)) {
+        uploads.add(upload);
+      }
     }
-    return new Manifest(
-        shard,
-        id,
-        previousHash,
-        uploads,
-        input.readList(() -> LogIndex.decode(input)),
-        input.readUuid(),
-        input.readInt(),
-        dataOffset);
+    return new Content(
+        timelineId,
+        shardIndex,
+        uploadCount,
+        new Manifest(
+            shard,
+            id,
+            previousHash,
+            uploads,
+            input.readList(() -> LogIndex.decode(input, filter)),
+            input.readUuid(),
+            input.readInt(),
+            dataOffset));
   }
 
   Encoder encodeContent() {

@@ -1,5 +1,6 @@
 package io.puffinwal.backup.read;
 
+import static io.puffinwal.backup.read.ManifestCache.READ_AHEAD_COUNT;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.BinaryOperator.maxBy;
@@ -10,6 +11,7 @@ import io.puffinwal.backup.format.LogIndex;
 import io.puffinwal.backup.format.LogTail;
 import io.puffinwal.backup.format.LogVersion;
 import io.puffinwal.backup.format.Manifest;
+import io.puffinwal.backup.format.ManifestFilter;
 import io.puffinwal.backup.format.RunId;
 import io.puffinwal.backup.format.Shard;
 import io.puffinwal.backup.format.StoredRecord;
@@ -55,6 +57,13 @@ public final class ShardView {
     return cache.getManifest(shard, runs.subList(runIndex, runIndex + 1));
   }
 
+  /**
+   * Like {@link #getManifest}, but the result may lack the uploads and versions before the last.
+   */
+  public Manifest getEndState(int runIndex) throws IOException {
+    return cache.getEndState(shard, runs.get(runIndex));
+  }
+
   /** Like {@link #getManifest}, for a caller that goes on to the following uploads. */
   Manifest scanManifest(int runIndex) throws IOException {
     return runIndex < mergedRunCount
@@ -66,7 +75,7 @@ public final class ShardView {
   public UploadSummary getSummaryBefore(int runIndex) throws IOException {
     return runIndex == 0
         ? UploadSummary.createInitial(shard)
-        : getManifest(runIndex - 1).getLastUpload();
+        : getEndState(runIndex - 1).getLastUpload();
   }
 
   public UploadSummary getLastSummary() throws IOException {
@@ -75,7 +84,7 @@ public final class ShardView {
 
   /** Returns the time before which retention has removed the history, or 0. */
   public long getExpiryMillis() throws IOException {
-    return hasBase() ? getManifest(0).getLastUpload().watermarkMillis() : 0;
+    return hasBase() ? getEndState(0).getLastUpload().watermarkMillis() : 0;
   }
 
   /** Returns the earliest time that the shard can restore, once it has a watermark. */
@@ -111,20 +120,32 @@ public final class ShardView {
   /** Returns true if upload {@code number} has {@code hash}, and that has not expired. */
   public boolean hasUpload(long number, String hash) throws IOException {
     int runIndex = findRunWithUpload(number);
+    Predicate<UploadSummary> hasHash = upload -> upload.hash().equals(hash);
     return runIndex < runs.size()
-        && getManifest(runIndex).uploads().stream().anyMatch(upload -> upload.hash().equals(hash));
+        && Manifest.readManifest(
+                shard, runs.get(runIndex), new ManifestFilter(Long.MAX_VALUE, hasHash))
+            .uploads()
+            .stream()
+            .anyMatch(hasHash);
   }
 
   /** Returns a new map with the tail of each log after the first {@code runCount} runs. */
   public Map<String, LogTail> readTails(int runCount) throws IOException {
     Map<String, LogTail> tails = new HashMap<>();
     int startIndex = Math.max(0, Math.min(runCount, mergedRunCount) - 1);
-    for (int runIndex = startIndex; runIndex < runCount; runIndex++) {
-      Manifest manifest = scanManifest(runIndex);
-      if (runIndex > startIndex) {
-        RunVerifier.verifyLink(getSummaryBefore(runIndex), manifest);
+    UploadSummary previous = null;
+    // Only one batch stays in the heap, whatever the cache admits.
+    for (int index = startIndex; index < runCount; index += READ_AHEAD_COUNT) {
+      List<RunId> batch = runs.subList(index, Math.min(runCount, index + READ_AHEAD_COUNT));
+      for (Manifest manifest :
+          ConcurrentRequests.mapAll(
+              shard.store(), batch, READ_AHEAD_COUNT, id -> cache.getEndState(shard, id))) {
+        if (previous != null) {
+          RunVerifier.verifyLink(previous, manifest);
+        }
+        previous = manifest.getLastUpload();
+        manifest.logs().forEach(log -> tails.put(log.name(), log.tail()));
       }
-      manifest.logs().forEach(log -> tails.put(log.name(), log.tail()));
     }
     return tails;
   }

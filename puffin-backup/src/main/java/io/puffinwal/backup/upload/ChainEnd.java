@@ -17,7 +17,7 @@ import java.util.TreeMap;
  */
 record ChainEnd(long nextNumber, UploadSummary summary, NavigableMap<String, LogTail> tails) {
   static ChainEnd readChainEnd(Shard shard) throws IOException {
-    return new ShardReader(shard, new ManifestCache())
+    return new ShardReader(shard, new ManifestCache(ShardUploader.CACHE_BYTES))
         .reopenWithReceipts(Receipts.readReceipts(shard.store(), shard.timeline()))
         .runQuery(
             view ->

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * cursor that the backup has committed.
  */
 public final class ShardUploader {
+  /** A read of the chain needs each manifest once, except for the last. */
+  static final long CACHE_BYTES = 1 << 20;
+
   private static final int CURSOR_READ_CONCURRENCY = 8;
 
   /** The chain after an upload of this uploader. */
@@ -47,6 +51,7 @@ public final class ShardUploader {
 
   private final Shard shard;
   private final SourceCluster cluster;
+  private final Semaphore chainReadPermits;
   private final CursorSampler sampler;
   private final ConsumerTracker consumers;
 
@@ -63,7 +68,13 @@ public final class ShardUploader {
   private long lastChangeMillis;
 
   public ShardUploader(Shard shard, SourceCluster cluster) {
+    this(shard, cluster, new Semaphore(1));
+  }
+
+  /** The uploaders of a process share {@code chainReadPermits}, because each read needs heap. */
+  public ShardUploader(Shard shard, SourceCluster cluster, Semaphore chainReadPermits) {
     this.shard = shard;
+    this.chainReadPermits = chainReadPermits;
     this.cluster = cluster;
     sampler = new CursorSampler(cluster);
     consumers = new ConsumerTracker(cluster);
@@ -141,7 +152,7 @@ public final class ShardUploader {
     if (end == null || end.nextNumber() % shard.timeline().shortRunLength() == 0) {
       confirmUploads();
     }
-    end = end == null ? ChainEnd.readChainEnd(shard) : end;
+    end = end == null ? readChainEnd() : end;
     chain = end;
     var builder = new UploadBuilder(end, lastChangeMillis);
     try {
@@ -174,6 +185,15 @@ public final class ShardUploader {
     }
     chain = builder.publishUpload(shard);
     return chain;
+  }
+
+  private ChainEnd readChainEnd() throws IOException {
+    chainReadPermits.acquireUninterruptibly();
+    try {
+      return ChainEnd.readChainEnd(shard);
+    } finally {
+      chainReadPermits.release();
+    }
   }
 
   /** Adds the backup's cursor in each log that has none yet. Returns false if there was none. */
@@ -247,7 +267,7 @@ public final class ShardUploader {
   }
 
   private void checkChainHasUpload(Upload upload) throws IOException, StaleUploadException {
-    if (!new ShardReader(shard, new ManifestCache())
+    if (!new ShardReader(shard, new ManifestCache(CACHE_BYTES))
         .runQuery(view -> view.hasUpload(upload.number, upload.summary.hash()))) {
       throw new StaleUploadException(shard.index(), upload.number);
     }
