@@ -24,7 +24,7 @@ final class S3Store implements ObjectStore {
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
 
   /** Ends a request that stalls in a write, which the socket's timeout does not cover. */
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
   /** A restore has thousands of requests, and ends with the first that fails. */
   private static final int MAX_ATTEMPT_COUNT = 10;
@@ -36,22 +36,23 @@ final class S3Store implements ObjectStore {
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   private final S3Location location;
+  private final PacedHttpClient httpClient;
   private final S3Client client;
 
   S3Store(S3Location location) throws IOException {
     this.location = location;
+    httpClient =
+        new PacedHttpClient(
+            Apache5HttpClient.builder()
+                .maxConnections(MAX_CONNECTION_COUNT)
+                .connectionAcquisitionTimeout(STALL_TIMEOUT)
+                .socketTimeout(SOCKET_TIMEOUT)
+                .build(),
+            STALL_TIMEOUT);
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .maxConnections(MAX_CONNECTION_COUNT)
-                    .connectionAcquisitionTimeout(ATTEMPT_TIMEOUT)
-                    .socketTimeout(SOCKET_TIMEOUT))
-            .overrideConfiguration(
-                settings ->
-                    settings
-                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
-                        .retryStrategy(createRetryStrategy()));
+            .httpClient(httpClient)
+            .overrideConfiguration(settings -> settings.retryStrategy(createRetryStrategy()));
     String endpoint = location.parameters().get(S3Location.ENDPOINT);
     if (endpoint != null) {
       builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true);
@@ -63,6 +64,7 @@ final class S3Store implements ObjectStore {
     try {
       client = builder.build();
     } catch (SdkException e) {
+      httpClient.close();
       throw translateFailure("create a client for", "", e);
     }
   }
@@ -153,6 +155,7 @@ final class S3Store implements ObjectStore {
   @Override
   public void close() {
     client.close();
+    httpClient.close();
   }
 
   /** The SDK's own conditions omit a response that it cannot parse because it is incomplete. */

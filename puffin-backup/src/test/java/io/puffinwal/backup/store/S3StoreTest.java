@@ -8,13 +8,17 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpServer;
 import io.puffinwal.backup.read.ConcurrentRequests;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
+import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.gaul.s3proxy.BlobStores;
 import org.gaul.s3proxy.S3Proxy;
@@ -133,6 +137,36 @@ class S3StoreTest extends ObjectStoreContract {
     } finally {
       faulty.stop(0);
     }
+  }
+
+  @Test
+  void sendsUploadsAboveTheLimitOneAtATime() throws IOException {
+    var inFlightCount = new AtomicInteger();
+    var maxInFlightCount = new AtomicInteger();
+    HttpServer counter =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    counter.setExecutor(Thread::startVirtualThread);
+    counter.createContext(
+        "/",
+        exchange -> {
+          maxInFlightCount.accumulateAndGet(inFlightCount.incrementAndGet(), Math::max);
+          LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+          exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          inFlightCount.decrementAndGet();
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    counter.start();
+    byte[] content = new byte[(int) UploadLimiter.INITIAL_LIMIT_BYTES];
+    try (ObjectStore target =
+        ObjectStore.open(formatUrl("bucket", counter.getAddress().getPort()))) {
+      ConcurrentRequests.mapAll(
+          target, List.of("a", "b"), 2, key -> target.createObject(key, content));
+    } finally {
+      counter.stop(0);
+    }
+
+    assertThat(maxInFlightCount).hasValue(1);
   }
 
   private static String formatUrl(String path, int port) {
