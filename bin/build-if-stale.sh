@@ -24,6 +24,7 @@ build_jars() {
   fi
   IFS=: read -ra jars <<<"$(<"$home/$module/target/classpath.txt")"
   cp "${jars[@]}" "$home/$module/target/$module"-*.jar "$staging"
+  [[ $module != puffin-cli ]] || cp -r "$home/$module/target/native" "$staging"
   rm -rf "$lib"
   mv "$staging" "$lib"
 }

@@ -46,6 +46,10 @@
         <exclude>clients/python/src/puffinwal/gateway.proto</exclude>
       </excludes>
     </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/native</directory>
+      <outputDirectory>lib/native</outputDirectory>
+    </fileSet>
   </fileSets>
   <files>
     <file>
