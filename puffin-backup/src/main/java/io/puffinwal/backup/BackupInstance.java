@@ -12,14 +12,12 @@ import io.puffinwal.backup.upload.ShardUploader;
 import io.puffinwal.backup.upload.ShardWorker;
 import io.puffinwal.backup.upload.StaleUploadException;
 import io.puffinwal.client.ConsumerEvent;
-import io.puffinwal.client.ConsumerOptions;
 import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogChange;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.SlotAssigned;
 import io.puffinwal.client.SlotRevoked;
-import io.puffinwal.ownership.ConsumerGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,8 +44,8 @@ public final class BackupInstance implements AutoCloseable {
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
   private static final int MAX_BUFFER_BYTES = 1 << 30;
 
-  /** An instance that uploads nothing for this many intervals leaves its shards to the others. */
-  private static final int POLL_TIMEOUT_INTERVAL_COUNT = 30;
+  /** The heap for each shard whose chain may be read concurrently. A read uses a fraction of it. */
+  private static final long HEAP_BYTES_PER_CHAIN_READ = 64 << 20;
 
   /** One iteration of a thread. */
   private interface Step {
@@ -59,6 +57,7 @@ public final class BackupInstance implements AutoCloseable {
   private final Duration interval;
   private final ClientSource cluster;
   private final ReceiptWriter receipts;
+  private final StoreProbe probe;
   private final CompactionScheduler compactions;
   private final Map<Integer, Assignment> assignments = new ConcurrentHashMap<>();
   private final List<Thread> threads = new ArrayList<>();
@@ -69,6 +68,13 @@ public final class BackupInstance implements AutoCloseable {
       (int) Math.min(MAX_BUFFER_BYTES, Runtime.getRuntime().maxMemory() / 8);
 
   private final Semaphore freeBytes = new Semaphore(bufferBytes, /* fair= */ true);
+  private final Semaphore chainReadPermits =
+      new Semaphore(
+          Math.clamp(
+              Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CHAIN_READ,
+              1,
+              EventConsumer.SLOT_COUNT),
+          /* fair= */ true);
 
   /** By slot, the token of the snapshot consumer's stream. Used only by that consumer's thread. */
   private final long[] snapshotTokens = new long[EventConsumer.SLOT_COUNT];
@@ -88,6 +94,7 @@ public final class BackupInstance implements AutoCloseable {
     this.cluster = cluster;
     interval = settings.interval();
     receipts = new ReceiptWriter(store, timeline);
+    probe = new StoreProbe(store, interval.multipliedBy(2));
     compactions =
         new CompactionScheduler(
             store, timeline, settings.retention(), assignments::containsKey, this::endTimeline);
@@ -104,42 +111,13 @@ public final class BackupInstance implements AutoCloseable {
   public static BackupInstance start(
       PuffinClient client, UUID clusterId, ObjectStore store, BackupSettings settings)
       throws IOException {
-    Timeline timeline = TimelineOpener.openTimeline(client, clusterId, store, settings);
-    ConsumerOptions options =
-        ConsumerOptions.DEFAULT
-            .withLogChanges(settings.interval())
-            .withPeriodicDelivery()
-            .withCapExemption();
-    ConsumerGroup logs =
-        ConsumerGroup.createBuilder(
-                client, TimelineOpener.getLogConsumerName(timeline), timeline.logPrefix())
-            .setOptions(options)
-            .setPollTimeout(settings.interval().multipliedBy(POLL_TIMEOUT_INTERVAL_COUNT))
-            .joinGroup()
-            .join();
-    EventConsumer snapshots;
-    try {
-      TimelineOpener.dropEarlierConsumers(client, store, timeline);
-      snapshots =
-          client
-              .openEventConsumer(
-                  TimelineOpener.getSnapshotConsumerName(timeline),
-                  timeline.snapshotPrefix(),
-                  options)
-              .join();
-    } catch (IOException | RuntimeException e) {
-      logs.close();
-      throw e;
-    }
-    var instance =
-        new BackupInstance(
-            store,
-            timeline,
-            settings,
-            new ClientSource(client, timeline.logPrefix(), logs, snapshots));
+    TimelineOpener.OpenTimeline opened =
+        TimelineOpener.openTimeline(client, clusterId, store, settings);
+    var instance = new BackupInstance(store, opened.timeline(), settings, opened.cluster());
     instance.startThread("logs", instance::pollLogs);
     instance.startThread("snapshots", instance::pollSnapshots);
     instance.startThread("receipts", instance::refreshReceipt);
+    instance.startThread("probe", instance::probeStore);
     return instance;
   }
 
@@ -211,8 +189,10 @@ public final class BackupInstance implements AutoCloseable {
 
   private void pollLogs() throws InterruptedException {
     // Another instance may still reach the store, and takes the shards after the poll timeout.
-    if (!assignments.isEmpty()
-        && assignments.values().stream().allMatch(assignment -> assignment.worker.isRetrying())) {
+    if (probe.isUnanswered()
+        || (!assignments.isEmpty()
+            && assignments.values().stream()
+                .allMatch(assignment -> assignment.worker.isRetrying()))) {
       Thread.sleep(POLL_WAIT);
       return;
     }
@@ -260,13 +240,20 @@ public final class BackupInstance implements AutoCloseable {
     writeReceipt();
   }
 
+  private void probeStore() throws InterruptedException {
+    Thread.sleep(interval);
+    try {
+      probe.probeIfDue();
+    } catch (IOException e) {
+      reportStoreFailure(e);
+    }
+  }
+
   private void writeReceipt() {
     try {
       receipts.writeReceipt();
     } catch (IOException e) {
-      if (!Thread.currentThread().isInterrupted()) {
-        reportStoreFailure(e);
-      }
+      reportStoreFailure(e);
     }
   }
 
@@ -276,6 +263,9 @@ public final class BackupInstance implements AutoCloseable {
   }
 
   private void reportStoreFailure(IOException failure) {
+    if (Thread.currentThread().isInterrupted()) {
+      return;
+    }
     uploadFailureCount.increment();
     long nowNanos = System.nanoTime();
     long dueNanos = nextWarningNanos.get();
@@ -305,7 +295,7 @@ public final class BackupInstance implements AutoCloseable {
       this.token = token;
       worker =
           new ShardWorker(
-              new ShardUploader(new Shard(store, timeline, slot.slot()), cluster),
+              new ShardUploader(new Shard(store, timeline, slot.slot()), cluster, chainReadPermits),
               freeBytes,
               interval.multipliedBy(2),
               this);
@@ -331,6 +321,7 @@ public final class BackupInstance implements AutoCloseable {
     @Override
     public void handleUpload(ShardUploader.Upload upload, long uploadedBytes) {
       watermarkMillis = upload.summary().watermarkMillis();
+      probe.recordWrite();
       uploadCount.increment();
       payloadBytes.add(uploadedBytes);
       receipts.recordUpload(slot.slot(), upload.number());

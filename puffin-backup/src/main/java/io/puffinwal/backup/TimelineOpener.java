@@ -5,12 +5,17 @@ import io.puffinwal.backup.read.BrokenChainException;
 import io.puffinwal.backup.store.ObjectStore;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.ConsumerNotFoundException;
+import io.puffinwal.client.ConsumerOptions;
+import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.RequestRefusedException;
+import io.puffinwal.ownership.ConsumerGroup;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +28,12 @@ final class TimelineOpener {
 
   private static final int LONG_RUN_LENGTH = 32 * SHORT_RUN_LENGTH;
   private static final Pattern CONSUMER_NAME = Pattern.compile("backup-[0-9a-f]{12}(-snapshots)?");
+
+  /** An instance that uploads nothing for this many intervals leaves its shards to the others. */
+  private static final int POLL_TIMEOUT_INTERVAL_COUNT = 30;
+
+  /** A published timeline, and its open consumers. */
+  record OpenTimeline(Timeline timeline, ClientSource cluster) {}
 
   private TimelineOpener() {}
 
@@ -39,7 +50,8 @@ final class TimelineOpener {
     return CONSUMER_NAME.matcher(consumerName).matches();
   }
 
-  static Timeline openTimeline(
+  /** A refusal leaves the store's timelines and the cluster's consumers as they were. */
+  static OpenTimeline openTimeline(
       PuffinClient client, UUID clusterId, ObjectStore store, BackupSettings settings)
       throws IOException {
     store.createRoot();
@@ -52,28 +64,108 @@ final class TimelineOpener {
               .formatted(store.getUrl(), number, numbers));
     }
     checkStore(store);
-    Timeline timeline =
-        number == lastNumber
-            ? Timeline.readTimeline(store, number)
-            : new Timeline(
-                    number,
-                    UUID.randomUUID(),
-                    clusterId,
-                    settings.logPrefix(),
-                    settings.snapshotPrefix(),
-                    SHORT_RUN_LENGTH,
-                    LONG_RUN_LENGTH)
-                .createTimeline(store);
+    if (number > lastNumber) {
+      Timeline candidate =
+          new Timeline(
+                  number,
+                  UUID.randomUUID(),
+                  clusterId,
+                  settings.logPrefix(),
+                  settings.snapshotPrefix(),
+                  SHORT_RUN_LENGTH,
+                  LONG_RUN_LENGTH)
+              .createCandidate(store);
+      if (numbers.isEmpty()) {
+        warnOfOtherBackups(client, store, candidate);
+      }
+      ClientSource cluster = publishCandidate(client, store, candidate, settings);
+      if (cluster != null) {
+        return new OpenTimeline(candidate, cluster);
+      }
+    }
+    Timeline timeline = Timeline.readTimeline(store, number);
     checkSource(store, timeline, clusterId, settings);
     checkRegistrations(client, store, timeline);
-    if (numbers.isEmpty()) {
-      warnOfOtherBackups(client, store, timeline);
+    timeline.deleteCandidate(store);
+    return new OpenTimeline(timeline, openConsumers(client, store, timeline, settings));
+  }
+
+  /**
+   * Publishes a timeline only after the cluster has permitted every step of its start. Returns null
+   * if another start has published another one. After a failure that is no refusal, the candidate
+   * stays, and the next start continues with its consumers.
+   */
+  private static @Nullable ClientSource publishCandidate(
+      PuffinClient client, ObjectStore store, Timeline candidate, BackupSettings settings)
+      throws IOException {
+    ClientSource cluster;
+    try {
+      cluster = openConsumers(client, store, candidate, settings);
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof RequestRefusedException
+          && !candidate.id().equals(Timeline.findId(store, candidate.number()))) {
+        withdrawCandidate(client, store, candidate);
+      }
+      throw e;
     }
-    return timeline;
+    boolean isPublished = false;
+    try {
+      if (candidate.createTimeline(store).equals(candidate)) {
+        candidate.deleteCandidate(store);
+        isPublished = true;
+        return cluster;
+      }
+    } finally {
+      if (!isPublished) {
+        cluster.logs().close();
+        cluster.snapshots().close();
+      }
+    }
+    withdrawCandidate(client, store, candidate);
+    return null;
+  }
+
+  private static void withdrawCandidate(PuffinClient client, ObjectStore store, Timeline candidate)
+      throws IOException {
+    dropTimelineConsumers(client, candidate.id(), listConsumerNames(client));
+    candidate.deleteCandidate(store);
+  }
+
+  /** Drops the earlier consumers last, because no refusal can undo that. */
+  private static ClientSource openConsumers(
+      PuffinClient client, ObjectStore store, Timeline timeline, BackupSettings settings)
+      throws IOException {
+    ConsumerOptions options =
+        ConsumerOptions.DEFAULT
+            .withLogChanges(settings.interval())
+            .withPeriodicDelivery()
+            .withCapExemption();
+    EventConsumer snapshots =
+        client
+            .openEventConsumer(
+                getSnapshotConsumerName(timeline), timeline.snapshotPrefix(), options)
+            .join();
+    ConsumerGroup logs = null;
+    try {
+      logs =
+          ConsumerGroup.createBuilder(client, getLogConsumerName(timeline), timeline.logPrefix())
+              .setOptions(options)
+              .setPollTimeout(settings.interval().multipliedBy(POLL_TIMEOUT_INTERVAL_COUNT))
+              .joinGroup()
+              .join();
+      dropEarlierConsumers(client, store, timeline);
+      return new ClientSource(client, timeline.logPrefix(), logs, snapshots);
+    } catch (IOException | RuntimeException e) {
+      if (logs != null) {
+        logs.close();
+      }
+      snapshots.close();
+      throw e;
+    }
   }
 
   /** Nothing continues the earlier timelines, so their consumers would hold records for good. */
-  static void dropEarlierConsumers(PuffinClient client, ObjectStore store, Timeline current)
+  private static void dropEarlierConsumers(PuffinClient client, ObjectStore store, Timeline current)
       throws IOException {
     List<String> registeredNames = listConsumerNames(client);
     for (int number = 1; number < current.number(); number++) {
@@ -81,9 +173,7 @@ final class TimelineOpener {
       if (id == null) {
         warnOfUnknownConsumers(registeredNames, current, number);
       } else {
-        listConsumerNames(id).stream()
-            .filter(registeredNames::contains)
-            .forEach(name -> dropConsumer(client, name));
+        dropTimelineConsumers(client, id, registeredNames);
       }
     }
   }
@@ -167,12 +257,8 @@ final class TimelineOpener {
     if (!timeline.logPrefix().equals(settings.logPrefix())
         || !timeline.snapshotPrefix().equals(settings.snapshotPrefix())) {
       throw new BackupException(
-          "The store holds the backup of other logs: store=%s storedPrefix=%s storedSnapshotPrefix=%s. Use those, or another store. %s"
-              .formatted(
-                  store.getUrl(),
-                  timeline.logPrefix(),
-                  timeline.snapshotPrefix(),
-                  formatRemedy(timeline)));
+          "The store holds the backup of other logs: store=%s storedPrefix=%s storedSnapshotPrefix=%s. Use those, or another store."
+              .formatted(store.getUrl(), timeline.logPrefix(), timeline.snapshotPrefix()));
     }
   }
 
@@ -202,6 +288,28 @@ final class TimelineOpener {
 
   private static List<String> listConsumerNames(PuffinClient client) {
     return client.listConsumers().join().stream().map(ConsumerInfo::name).toList();
+  }
+
+  /** Dropping the first consumer ends the timeline, so a later refusal cannot refuse the start. */
+  private static void dropTimelineConsumers(
+      PuffinClient client, UUID timelineId, List<String> registeredNames) {
+    List<String> names = listConsumerNames(timelineId);
+    if (registeredNames.contains(names.getFirst())) {
+      dropConsumer(client, names.getFirst());
+    }
+    try {
+      if (registeredNames.contains(names.getLast())) {
+        dropConsumer(client, names.getLast());
+      }
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof RequestRefusedException refusal)) {
+        throw e;
+      }
+      LOG.warn(
+          "The consumer of an ended timeline holds snapshots until an administrator runs 'puffin consumer drop': consumer={} cause={}",
+          names.getLast(),
+          refusal.getMessage());
+    }
   }
 
   private static void dropConsumer(PuffinClient client, String name) {

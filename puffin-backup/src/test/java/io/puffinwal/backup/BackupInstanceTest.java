@@ -15,9 +15,12 @@ import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.restore.SourceLog;
 import io.puffinwal.testkit.TestCluster;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -29,12 +32,15 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Instances on a real cluster. */
@@ -132,6 +138,94 @@ class BackupInstanceTest {
     assertThat(failing.getMetrics().shardCount()).isEqualTo(EventConsumer.SLOT_COUNT / 2);
     assertThat(readSequences("ledger/0")).containsExactly(0L, 1L);
     assertThat(Backup.open(store).verifyObjects(List.of(), null, _ -> {}).problems()).isEmpty();
+  }
+
+  @Test
+  void instanceWhoseWritesNeverReturnLeavesItsShardsUntilTheyDo() throws Exception {
+    var ownStore = new UnreliableStore(store.objects);
+    startInstance(ownStore, "ledger/", null);
+    BackupInstance healthy = startInstance("ledger/", null);
+    waitUntil(() -> healthy.getMetrics().shardCount() == EventConsumer.SLOT_COUNT / 2);
+    var response = new CompletableFuture<Void>();
+
+    ownStore.beforeCreation = _ -> response.join();
+    try {
+      waitUntil(() -> healthy.getMetrics().shardCount() == EventConsumer.SLOT_COUNT);
+    } finally {
+      response.complete(null);
+    }
+
+    waitUntil(() -> healthy.getMetrics().shardCount() == EventConsumer.SLOT_COUNT / 2);
+    assertThat(Backup.open(store).verifyObjects(List.of(), null, _ -> {}).problems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"openEventConsumer,0", "openEventConsumer,1", "openWriter,0", "dropConsumer,0"})
+  void refusedStartOfATimelineChangesNothing(String methodName, int permittedCallCount)
+      throws Exception {
+    startInstance("ledger/", null).close();
+    List<ConsumerInfo> expectedConsumers = client.listConsumers().join();
+    List<String> expectedKeys = List.copyOf(store.objects.keySet());
+    PuffinClient refusedClient = createRefusedClient(methodName, permittedCallCount);
+    var settings = new BackupSettings("other/", "_snapshots/", 2, Duration.ofSeconds(1), null);
+
+    assertThatThrownBy(
+            () -> BackupInstance.start(refusedClient, cluster.getClusterId(), store, settings))
+        .hasMessageContaining("Injected refusal");
+
+    assertThat(client.listConsumers().join()).isEqualTo(expectedConsumers);
+    assertThat(store.objects.keySet()).containsExactlyElementsOf(expectedKeys);
+  }
+
+  @Test
+  void timelineStartsOnceItHasDroppedTheLogConsumerOfItsPredecessor() throws Exception {
+    BackupInstance first = startInstance("ledger/", null);
+    first.close();
+    var settings = new BackupSettings("ledger/", "_snapshots/g/", 2, Duration.ofSeconds(1), null);
+
+    instances.add(
+        BackupInstance.start(
+            createRefusedClient("dropConsumer", 1), cluster.getClusterId(), store, settings));
+
+    assertThat(Backup.listTimelines(store)).containsExactly(1, 2);
+    assertThat(client.listConsumers().join())
+        .map(ConsumerInfo::name)
+        .containsAll(instances.getLast().getConsumerNames())
+        .doesNotContain(first.getConsumerNames().getFirst());
+  }
+
+  @Test
+  void startThatFailsBeforeItsTimelineIsStoredLeavesItsConsumersToTheNext() throws Exception {
+    store.beforeCreation = key -> store.isDown = key.startsWith("timelines/");
+    assertThatThrownBy(() -> startInstance("ledger/", null)).isInstanceOf(IOException.class);
+    store.beforeCreation = _ -> store.isDown = false;
+
+    BackupInstance next = startInstance("ledger/", null);
+
+    assertThat(client.listConsumers().join())
+        .map(ConsumerInfo::name)
+        .isEqualTo(next.getConsumerNames());
+    assertThat(store.listObjects("candidates/", "")).isEmpty();
+  }
+
+  @Test
+  void startThatLosesItsTimelineNumberDropsItsConsumers() throws Exception {
+    var winner =
+        new Timeline(1, UUID.randomUUID(), cluster.getClusterId(), "other/", "_snapshots/", 8, 16);
+    var winnerStore = new MemoryStore();
+    winner.createTimeline(winnerStore);
+    store.beforeCreation =
+        key -> {
+          if (key.startsWith("timelines/")) {
+            store.objects.putAll(winnerStore.objects);
+          }
+        };
+
+    assertThatThrownBy(() -> startInstance("ledger/", null))
+        .hasMessageContaining("other logs")
+        .hasMessageNotContaining("--timeline");
+
+    assertThat(client.listConsumers().join()).isEmpty();
   }
 
   @Test
@@ -329,6 +423,20 @@ class BackupInstanceTest {
     assertThat(client.listConsumers().join())
         .map(ConsumerInfo::name)
         .isEqualTo(next.getConsumerNames());
+  }
+
+  /** Returns a client that refuses one call of {@code methodName}. */
+  private PuffinClient createRefusedClient(String methodName, int permittedCallCount) {
+    var callCount = new AtomicInteger();
+    InvocationHandler refuseOneCall =
+        (_, method, arguments) ->
+            method.getName().startsWith(methodName)
+                    && callCount.getAndIncrement() == permittedCallCount
+                ? CompletableFuture.failedFuture(new RequestRefusedException("Injected refusal"))
+                : method.invoke(client, arguments);
+    return (PuffinClient)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {PuffinClient.class}, refuseOneCall);
   }
 
   private void restoreStore(Map<String, byte[]> objects) {

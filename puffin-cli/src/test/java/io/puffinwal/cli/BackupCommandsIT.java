@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.puffinwal.cli.local.PortReservation;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +73,44 @@ class BackupCommandsIT extends CommandClusterFixture {
         .contains("missing", "shard-07");
   }
 
+  @Test
+  void startWaitsForTheClusterAndStopsAlthoughTheStoreIsUnresponsive() throws Exception {
+    runner.startCluster("");
+    runner.stopCluster();
+    Path logFile = directory.resolve("waiting.log");
+    Process instance =
+        runner.startServer("backup start --prefix ledger/ --timeout 3s" + STORE, logFile);
+    instances.add(instance);
+    waitForText(instance, logFile, "Waiting for the cluster");
+    runner.startCluster("");
+    waitForText(instance, logFile, "Backing up");
+
+    // Each upload reads the timeline, and opening a FIFO without a writer blocks.
+    Path fifo = directory.resolve("fifo");
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+    Files.move(fifo, directory.resolve("store/timelines/000001"), StandardCopyOption.ATOMIC_MOVE);
+    runner.stopCluster();
+    instance.destroy();
+
+    instance.waitFor();
+    assertThat(logFile).content().contains("Exiting before the instance has closed");
+  }
+
+  @Test
+  void startWithAnUnusableMetricsAddressChangesNothing() throws Exception {
+    runner.startCluster("");
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertFailure(
+          "backup start --prefix ledger/ --metrics-listen 127.0.0.1:"
+              + socket.getLocalPort()
+              + STORE,
+          "Cannot listen");
+    }
+
+    assertThat(directory.resolve("store")).doesNotExist();
+    assertThat(readStdout("consumer list")).doesNotContain("backup-");
+  }
+
   /** Returns a time between the records 3 and 4 of ledger/a. */
   private Instant writeBackup() throws Exception {
     try (PortReservation ports = PortReservation.reserveRange(0, 1)) {
@@ -97,11 +138,16 @@ class BackupCommandsIT extends CommandClusterFixture {
     Path logFile = directory.resolve("instance-" + instances.size() + ".log");
     Process instance = runner.startServer("backup start --prefix ledger/" + STORE + flags, logFile);
     instances.add(instance);
-    while (!Files.readString(logFile).contains("Backing up")) {
+    waitForText(instance, logFile, "Backing up");
+    return instance;
+  }
+
+  private static void waitForText(Process instance, Path logFile, String expectedText)
+      throws Exception {
+    while (!Files.readString(logFile).contains(expectedText)) {
       assertThat(instance.isAlive()).as(Files.readString(logFile)).isTrue();
       Thread.sleep(100);
     }
-    return instance;
   }
 
   private void waitForWatermark() throws Exception {

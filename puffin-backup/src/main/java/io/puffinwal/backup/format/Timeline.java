@@ -53,10 +53,14 @@ public record Timeline(
   }
 
   public static Timeline readTimeline(ObjectStore store, int number) throws IOException {
+    return readObject(store, formatKey(number), number);
+  }
+
+  private static Timeline readObject(ObjectStore store, String key, int number) throws IOException {
     Timeline timeline =
         Envelope.readSmallObject(
             store,
-            formatKey(number),
+            key,
             input ->
                 new Timeline(
                     input.readInt(),
@@ -67,7 +71,7 @@ public record Timeline(
                     input.readInt(),
                     input.readInt()));
     if (timeline.number != number) {
-      throw new DamagedObjectException(formatKey(number), "belongs to another key");
+      throw new DamagedObjectException(key, "belongs to another key");
     }
     return timeline;
   }
@@ -96,6 +100,24 @@ public record Timeline(
     return readTimeline(store, number);
   }
 
+  /**
+   * Stores this timeline as a candidate, which no reader uses. Returns the stored candidate with
+   * its number, cluster and prefixes, so that concurrent and repeated starts use one id.
+   */
+  public Timeline createCandidate(ObjectStore store) throws IOException {
+    store.createObject(getCandidateKey(), Envelope.encodeObject(encodeContent(), new Encoder()));
+    try {
+      return readObject(store, getCandidateKey(), number);
+    } catch (DamagedObjectException e) {
+      // Another start has published or withdrawn it. Only one id can be published.
+      return this;
+    }
+  }
+
+  public void deleteCandidate(ObjectStore store) throws IOException {
+    store.deleteObject(getCandidateKey());
+  }
+
   /** Returns the prefix of the keys of all other objects of this timeline. */
   public String getDirectory() {
     return formatDirectory(number);
@@ -114,6 +136,16 @@ public record Timeline(
         .writeString(snapshotPrefix)
         .writeInt(shortRunLength)
         .writeInt(longRunLength);
+  }
+
+  private String getCandidateKey() {
+    Encoder source =
+        new Encoder()
+            .writeInt(number)
+            .writeUuid(clusterId)
+            .writeString(logPrefix)
+            .writeString(snapshotPrefix);
+    return "candidates/" + UUID.nameUUIDFromBytes(source.toByteArray());
   }
 
   private static @Nullable UUID findIdInShard(Shard shard) throws IOException {

@@ -1,17 +1,21 @@
 package io.puffinwal.cli.backup;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.puffinwal.backup.BackupInstance;
 import io.puffinwal.backup.BackupSettings;
 import io.puffinwal.backup.store.ObjectStore;
 import io.puffinwal.cli.admin.AdminConnection;
 import io.puffinwal.cli.metrics.MetricsServer;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.UnavailableException;
 import io.puffinwal.console.ClientOptions;
 import io.puffinwal.console.ExitCodes;
+import io.puffinwal.server.metadata.ClusterOperationException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +36,16 @@ import picocli.CommandLine.Option;
       "    --retention 2557d --metrics-listen 0.0.0.0:7402"
     })
 final class StartCommand implements Callable<Integer> {
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** An exit before the instance has closed is as safe as a crash. */
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A step of the start that needs the cluster, and may be repeated. */
+  private interface StartStep<T> {
+    T runStep() throws IOException;
+  }
+
   @Option(
       names = "--prefix",
       paramLabel = "TEXT",
@@ -69,19 +83,25 @@ final class StartCommand implements Callable<Integer> {
   @Mixin private ClientOptions clientOptions;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     var settings =
         new BackupSettings(prefix, snapshotPrefix, storeOptions.getTimeline(), interval, retention);
+    if (metricsAddress != null) {
+      // An unusable address must be refused before the start registers consumers.
+      new MetricsServer(metricsAddress, new PrometheusRegistry()).close();
+    }
     try (ObjectStore store = storeOptions.openStore()) {
-      UUID clusterId = readClusterId();
+      UUID clusterId = retryWhileUnavailable(this::readClusterId);
       try (PuffinClient client =
               clientOptions.createClientBuilder().setClusterId(clusterId).build();
-          BackupInstance instance = BackupInstance.start(client, clusterId, store, settings);
+          BackupInstance instance =
+              retryWhileUnavailable(
+                  () -> BackupInstance.start(client, clusterId, store, settings));
           var _ =
               metricsAddress == null
                   ? null
                   : new MetricsServer(metricsAddress, new BackupMetricsRegistry(instance))) {
-        Runtime.getRuntime().addShutdownHook(new Thread(instance::close));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> closeWithTimeout(instance)));
         System.err.printf(
             "Backing up: prefix=%s store=%s timeline=%d consumers=%s%n",
             prefix, store.getUrl(), instance.getTimeline(), instance.getConsumerNames());
@@ -94,6 +114,42 @@ final class StartCommand implements Callable<Integer> {
       }
     }
     return ExitCodes.SUCCESS;
+  }
+
+  private static <T> T retryWhileUnavailable(StartStep<T> step)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return step.runStep();
+      } catch (ClusterOperationException.Refused e) {
+        throw e;
+      } catch (ClusterOperationException e) {
+        waitForRetry(e);
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof UnavailableException unavailable)) {
+          throw e;
+        }
+        waitForRetry(unavailable);
+      }
+    }
+  }
+
+  private static void waitForRetry(RuntimeException failure) throws InterruptedException {
+    System.err.println("Waiting for the cluster: " + failure.getMessage());
+    Thread.sleep(RETRY_DELAY);
+  }
+
+  /** Closing needs the store and the cluster, and either may be unresponsive. */
+  private static void closeWithTimeout(BackupInstance instance) {
+    try {
+      if (!Thread.ofPlatform().daemon().start(instance::close).join(SHUTDOWN_TIMEOUT)) {
+        System.err.printf(
+            "Exiting before the instance has closed, which loses no record: timeoutSeconds=%d%n",
+            SHUTDOWN_TIMEOUT.toSeconds());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private UUID readClusterId() {
