@@ -11,4 +11,4 @@ A node counts as reachable only if neither its append channel nor its control ch
 
 A log that is placed before the client has noticed the failure still waits, which is [KI-371](idle-log-on-unreachable-voter.md).
 
-Tests: `UnreachablePartitionScenarioTest.newLogsCommitWithHashPlacement` and its variant with few partitions. Each fails in five of five seeds without the fix.
+Tests: `UnreachablePartitionScenarioTest.newLogsCommitWithHashPlacement` and its variant with few partitions. Each fails in five of five seeds without the fix. The find's script now passes, with 0 of 24 appends pending.
