@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * </pre>
  *
  * <p>Release 0.4.0 loads the last complete message, which must therefore never be a position
- * record. Before a snapshot that fits in a batch, that record is in the same batch. Before a longer
+ * record. Before a snapshot of one chunk, that record is in the same atomic batch. Before a longer
  * one, it is the first chunk of a message that is never completed.
  */
 final class SnapshotLog {

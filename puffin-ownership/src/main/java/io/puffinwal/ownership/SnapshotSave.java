@@ -15,7 +15,6 @@ import io.puffinwal.ownership.internal.io.Message;
 import io.puffinwal.ownership.internal.io.MessageWriter;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -36,10 +35,6 @@ final class SnapshotSave {
 
   /** A refused save must not keep the member's other logs from their snapshots. */
   private static final int MAX_REFUSED_CHECK_COUNT = 3;
-
-  /** So many chunks and a position fit in one batch. */
-  private static final int MAX_BATCH_CHUNK_COUNT =
-      LogWriter.MAX_PAYLOAD_BYTES / Chunk.BODY_BYTES - 1;
 
   private final LogWriter writer;
   private final LogReader reader;
@@ -185,7 +180,7 @@ final class SnapshotSave {
 
   private byte[] encodeRecord(int index) {
     return index < positionRecordCount
-        ? SnapshotLog.encodePosition(snapshot.getPosition(), /* isInBatch= */ false)
+        ? SnapshotLog.encodePosition(snapshot.getPosition(), /* isInBatch= */ chunkCount == 1)
         : Chunk.encodeRecord(message, index - positionRecordCount);
   }
 
@@ -196,19 +191,10 @@ final class SnapshotSave {
     } catch (IllegalArgumentException e) {
       // A log with future timestamps still needs its snapshots, and its opens warn of those.
     }
+    if (chunkCount == 1 && positionRecordCount == 1) {
+      return appendBatch(List.of(encodeRecord(0), encodeRecord(1)));
+    }
     int storedCount = (int) (writer.getSettledEndSequence() - startSequence);
-    if (storedCount > 0 || positionRecordCount == 0 || chunkCount > MAX_BATCH_CHUNK_COUNT) {
-      return appendSingleRecords(storedCount);
-    }
-    List<byte[]> records = new ArrayList<>();
-    records.add(SnapshotLog.encodePosition(snapshot.getPosition(), /* isInBatch= */ true));
-    for (int index = 0; index < chunkCount; index++) {
-      records.add(Chunk.encodeRecord(message, index));
-    }
-    return appendBatch(records);
-  }
-
-  private CompletableFuture<Long> appendSingleRecords(int storedCount) {
     return new MessageWriter(writer, executor)
         .appendRecords(storedCount, positionRecordCount + chunkCount, this::encodeRecord);
   }
@@ -221,10 +207,8 @@ final class SnapshotSave {
           .waitForBatchCapacity(records)
           .thenComposeAsync(available -> appendBatch(records), executor);
     } catch (RequestRefusedException e) {
-      // Feature level 5 has no batches, and a padded position would multiply a small snapshot.
-      return chunkCount == 1
-          ? new MessageWriter(writer, executor).appendMessage(message)
-          : appendSingleRecords(0);
+      // Feature level 5 has no batches, so the snapshot is saved without its position.
+      return new MessageWriter(writer, executor).appendMessage(message);
     }
   }
 }
