@@ -37,7 +37,7 @@ A default method on the interface would have run that load on the thread that co
 
 ## Cost and limits
 
-- A save and a load each read one more record. A snapshot above 256 KiB is 256 KiB larger. A custom store gets one load per save.
+- A save and a load each read one more record. A snapshot above 256 KiB is 256 KiB larger, which [can exceed a quota](snapshot-position-regressions.md). A custom store gets one load per save.
 - At feature level 5, which has no batches, a snapshot of at most 256 KiB has no position. Neither has a snapshot that 0.4.0 saved.
 - A member of 0.4.0 that saves a snapshot with the end of a stored one truncates inside its batch. That save fails and is repeated, until the log has another record.
 - A refused snapshot stays refused. The log then needs a restore, because the records before that snapshot are truncated.

@@ -88,3 +88,10 @@ In the last row, early joins no longer compete with the starts. More starts ther
 Five tests built their forks with exactly the join that now waits. Three of `RivalForkTest` now give up the stopped nodes during that join, and one each of `RebuildOrderTest` and `RestoredStampScenarioTest` uses `trust-disks`. Their assertions are unchanged.
 
 `SourceRule` excuses the two new waits by its own enumeration. An outage sequence still lets no single step cause a wait, except a restart in a majority of zones while no majority is complete.
+
+## The test of batched starts
+
+`startsAllNodesWithFewWrites` required fewer than 30 start writes for 90 nodes. With this rule the joins wait, so fewer writes are queued, and each start shares its write with fewer others.
+A reviewer (a model) measured eight seeds: the start writes rose from 20-29 to 34-44, and all writes up to the last start fell from 120-218 to 34-150.
+It judged the old test not wrong, the first replacement (60 and 180) weaker, and the product no worse. The test now has the limits that it proposed: 45 start writes, and 90 writes in all, which 0.4.0 exceeds.
+So this is a raised limit, in exchange for a new and stricter one. Restoring the old count would need a timer that delays every start.

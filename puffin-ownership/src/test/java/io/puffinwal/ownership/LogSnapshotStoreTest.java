@@ -14,11 +14,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LogSnapshotStoreTest {
@@ -87,6 +89,31 @@ class LogSnapshotStoreTest {
 
     LogRange range = client.openReader(SNAPSHOT_LOG).getRange().join();
     assertThat(range.endSequenceExclusive() - range.startSequenceInclusive()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-438: the position is padded to a whole chunk",
+      withExceptions = AssertionError.class)
+  void positionAddsAtMostASixthToALargeSnapshot() {
+    int sizeBytes = CHUNK_BYTES + 1;
+    store.saveSnapshot("log", addPosition(createSnapshot(1, sizeBytes))).join();
+
+    assertThat(readRecords(SNAPSHOT_LOG).stream().mapToInt(record -> record.payload().length).sum())
+        .isLessThan(sizeBytes + sizeBytes / 6);
+  }
+
+  /** Release 0.4.0 truncates at the stored snapshot's first chunk if its own is not later. */
+  @Test
+  @ExpectedToFail(
+      value = "KI-438: the first chunk is in a batch with the position",
+      withExceptions = CompletionException.class)
+  void firstChunkIsATruncationPoint() {
+    store.saveSnapshot("log", addPosition(createSnapshot(1, 100))).join();
+
+    client.openWriter(SNAPSHOT_LOG).join().truncateLog(1).join();
+
+    assertThat(store.loadSnapshot("log").join()).isPresent();
   }
 
   /** Release 0.4.0 loads the last complete message, wherever a save was interrupted. */

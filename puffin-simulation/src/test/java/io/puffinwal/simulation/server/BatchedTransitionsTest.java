@@ -37,8 +37,8 @@ class BatchedTransitionsTest {
     // An incarnation is the number of all writes up to that start, including those of joins.
     int nodeCount = cluster.getState().nodes().size();
     assertThat(cluster.getState().nodes().values().stream().map(NodeInfo::incarnation).distinct())
-        .hasSizeLessThan(2 * nodeCount / 3)
-        .allMatch(incarnation -> incarnation < 2L * nodeCount);
+        .hasSizeLessThan(nodeCount / 2)
+        .allMatch(incarnation -> incarnation < nodeCount);
   }
 
   @Test
