@@ -6,7 +6,7 @@ Found by an independent tester of this round's fixes (a model): `position-paddin
 
 Release 0.4.0 takes every short record for a complete message, so a position must never be a log's last record. It was therefore in a batch with a snapshot of one chunk, and padded to a whole chunk before a longer one.
 
-**The padding** doubled states of 263,000 bytes, which then exceeded a quota that sufficed for 0.4.0. I put snapshots of up to seven chunks in the batch, in the commit "Put a snapshot of up to seven chunks in one batch with its position" (HASH), and reverted it.
+**The padding** doubled states of 263,000 bytes, which then exceeded a quota that sufficed for 0.4.0. I put snapshots of up to seven chunks in the batch, in commit 11859bae, and reverted it.
 A read ends with a whole batch, so the loader of 0.4.0 would add the last chunk twice and fail. Test: `positionAddsAtMostASixthToALargeSnapshot` in `LogSnapshotStoreTest`, an expected failure.
 
 **The batch** has its own flaw. If a member of 0.4.0 saves at the same end, it truncates the snapshot log at the first chunk, inside the batch, and fails until its log gets another record.
