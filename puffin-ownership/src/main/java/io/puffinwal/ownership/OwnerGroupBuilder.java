@@ -39,6 +39,10 @@ public final class OwnerGroupBuilder<S extends LogState> {
   private static final Duration WARM_UP_OVERRUN = Duration.ofSeconds(1);
 
   private static final int MIN_CALLBACK_THREAD_COUNT = 16;
+
+  /** For calls that may wait for I/O: those of a store, and those on an application's executor. */
+  private static final int MAX_WAITING_THREAD_COUNT = 512;
+
   private static final int MAX_BLOCKED_CALLBACK_COUNT = 1024;
   private static final int MAX_BLOCKED_STORE_CALL_COUNT = 128;
 
@@ -295,8 +299,8 @@ public final class OwnerGroupBuilder<S extends LogState> {
         callbackExecutor == null
             ? new CallbackPool(loop, threads, threadCount, MAX_BLOCKED_CALLBACK_COUNT)
             : callbackExecutor,
-        threadCount,
-        new CallbackPool(loop, threads, threadCount, MAX_BLOCKED_STORE_CALL_COUNT),
+        callbackExecutor == null ? threadCount : MAX_WAITING_THREAD_COUNT,
+        new CallbackPool(loop, threads, MAX_WAITING_THREAD_COUNT, MAX_BLOCKED_STORE_CALL_COUNT),
         new CallbackPool(loop, threads, threadCount, MAX_BLOCKED_CALLBACK_COUNT));
   }
 

@@ -69,8 +69,8 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   /** Each future maps to its failure in case a callback blocks. */
   private final Map<CompletableFuture<?>, Supplier<Throwable>> writerCalls = new LinkedHashMap<>();
 
-  /** True if an append or a verification has ended since the last {@link #expireRequests}. */
-  private boolean hasWriterProgressed;
+  /** The writer's committed end at the last {@link #expireRequests}. */
+  private long checkedEndSequence;
 
   private long acceptedEndSequence;
   private boolean acceptsRequests = true;
@@ -236,15 +236,18 @@ final class ServedLog<S extends LogState> implements OwnedLog {
 
   /**
    * Frees half of the limit from requests whose handlers' futures have been incomplete for {@code
-   * maxCheckCount} calls. A call during which the log waits for the cluster does not count.
+   * maxCheckCount} calls. A call does not count if appends are pending, and none has committed
+   * since the previous one.
    */
   void expireRequests(int maxCheckCount, Executor executor) {
     List<CompletableFuture<?>> expired;
     synchronized (this) {
-      if (requests.getCount() == 0 || !(hasWriterProgressed || writerCalls.isEmpty())) {
+      long endSequence = writer.getCommittedEndSequence();
+      boolean isWaiting = endSequence == checkedEndSequence && endSequence < acceptedEndSequence;
+      checkedEndSequence = endSequence;
+      if (requests.getCount() == 0 || isWaiting) {
         return;
       }
-      hasWriterProgressed = false;
       expired = requests.removeExpired(maxCheckCount, MAX_PENDING_COUNT / 2);
     }
     if (!expired.isEmpty()) {
@@ -383,7 +386,6 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   private void finishWriterCall(CompletableFuture<?> result) {
     synchronized (this) {
       writerCalls.remove(result);
-      hasWriterProgressed = true;
     }
     checkDrained();
   }

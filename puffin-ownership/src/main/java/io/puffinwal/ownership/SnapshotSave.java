@@ -6,6 +6,7 @@ import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.QuotaExceededException;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.ownership.SnapshotLog.StoredChunk;
@@ -33,7 +34,7 @@ import java.util.concurrent.TimeoutException;
 final class SnapshotSave {
   static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
-  /** A refused save must not keep the member's other logs from their snapshots. */
+  /** A save that lacks space must not keep the member's other logs from their snapshots. */
   private static final int MAX_REFUSED_CHECK_COUNT = 3;
 
   private final LogWriter writer;
@@ -94,6 +95,9 @@ final class SnapshotSave {
           Optional<StorageFullException> refusal =
               writer
                   .getStorageFullCause()
+                  .filter(
+                      cause ->
+                          !(cause instanceof QuotaExceededException quota && quota.isRateLimit()))
                   .filter(cause -> writer.getCommittedEndSequence() == committedEndSequence);
           if (refusal.isPresent() && refusedCheckCount + 1 >= MAX_REFUSED_CHECK_COUNT) {
             result.completeExceptionally(refusal.get());

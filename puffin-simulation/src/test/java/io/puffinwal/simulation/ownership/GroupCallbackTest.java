@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.ownership;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.OutcomeUnknownException;
@@ -280,6 +281,24 @@ class GroupCallbackTest extends GroupScenario {
 
     assertThat(responses.getFirst().exceptionNow()).isInstanceOf(UnavailableException.class);
     assertThat(member.getGroup().getMetrics().failureCount()).isZero();
+  }
+
+  @RepeatedTest(1)
+  void readsThatTimeOutInAnOutageDoNotExpirePendingAppends() {
+    SimulatedMember member = startSingleLog(0);
+    Runnable reconnect = member.disconnect();
+    List<CompletableFuture<Long>> responses =
+        IntStream.range(0, 3000)
+            .mapToObj(_ -> simulation.workload.sendRequest(member, LOG_NAME, true))
+            .toList();
+
+    for (int second = 0; second < 60; second++) {
+      var _ = member.getGroup().submitRequest(LOG_NAME, (_, _) -> completedFuture(0L));
+      simulation.runMillis(1000);
+    }
+
+    assertThat(responses).noneMatch(CompletableFuture::isDone);
+    reconnect.run();
   }
 
   @RepeatedTest(1)

@@ -127,6 +127,23 @@ class GroupLimitTest {
   }
 
   @Test
+  void rateQuotaDelaysASaveWithoutFailingIt() {
+    simulation.snapshotPaddingBytes = 2 << 20;
+    simulation.cluster.setRetentionLimits(
+        new RetentionLimits(Map.of(), 0, List.of(new Quota("_snapshots/", 0, 0, 64 << 10))));
+    SimulatedMember member = startMember(LOG_NAMES.subList(0, 2));
+    simulation.workload.payloadBytes = 600_000;
+    for (int count = 0; count < 5; count++) {
+      simulation.appendToLogs(LOG_NAMES.subList(0, 2), TIMEOUT);
+    }
+
+    simulation.runMillis(120_000);
+
+    assertThat(member.getGroup().getMetrics().snapshotFailureCount()).isZero();
+    assertThat(simulation.getRange("ledger/0").startSequenceInclusive()).isPositive();
+  }
+
+  @Test
   void refusedSavesDoNotBlockTheSnapshotsOfOtherLogs() {
     simulation.snapshotPaddingBytes = 1 << 20;
     String refusedPrefix = "_snapshots/ledger/ledger/1";

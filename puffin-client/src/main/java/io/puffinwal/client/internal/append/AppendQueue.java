@@ -404,7 +404,11 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     String name = commits.getName().toString();
     ExceededQuota quota = fullResponse == null ? null : fullResponse.exceededQuota();
     if (quota != null) {
-      return new QuotaExceededException(name, quota.logPrefix(), quota.describeLimit());
+      return new QuotaExceededException(
+          name,
+          quota.logPrefix(),
+          quota.describeLimit(),
+          quota.resource() == ExceededQuota.Resource.RATE);
     }
     return fullResponse == null || fullResponse.exceededLimitBytes() == 0
         ? new StorageFullException(name)
