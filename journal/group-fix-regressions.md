@@ -11,4 +11,4 @@ Independent testers of this round's fixes (models) found all three.
 Only a commit counts now. Test: `readsThatTimeOutInAnOutageDoNotExpirePendingAppends` in `GroupCallbackTest`.
 
 **`load-limits-slow-failover`.** The limit of concurrent loads protects the default pool, but also applied to an application's virtual threads, and the store had only as many threads as that pool. Loads that wait for I/O made a failover several times as slow as in 0.4.0.
-With an application's executor the limit is now 256, and the store has up to 512 threads. A small executor of an application can be filled by loads, as in 0.4.0. Test: `loadsOnAnApplicationsExecutorDoNotWaitInSmallGroups` in `GroupCallbackTest`.
+With an application's executor the limit is now 256, and the store has up to 512 threads. A small executor of an application can be filled by loads, as in 0.4.0. Test: `loadsOverlapOnAnApplicationsExecutor` in `OwnerGroupTest`.

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -193,6 +194,31 @@ class OwnerGroupTest {
           increment(group).whenComplete((_, _) -> release.complete(true));
 
       assertThat(response.join()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void loadsOverlapOnAnApplicationsExecutor() throws Exception {
+    List<String> logNames = IntStream.range(0, 100).mapToObj(index -> "counter-" + index).toList();
+    Phaser allLoadsStarted = new Phaser(logNames.size());
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        OwnerGroup<Counter> group =
+            OwnerGroup.createBuilder(
+                    client,
+                    "counters",
+                    _ -> {
+                      allLoadsStarted.arriveAndAwaitAdvance();
+                      return new Counter();
+                    })
+                .setLogNames(logNames)
+                .setCallbackExecutor(executor)
+                .setCallbackTimeout(Duration.ofMinutes(10))
+                .joinGroup()
+                .join()) {
+
+      waitUntil(() -> group.listServedLogs().size() == logNames.size());
+
+      assertThat(allLoadsStarted.getPhase()).isEqualTo(1);
     }
   }
 
