@@ -84,6 +84,11 @@ public final class Backup {
     return timelines;
   }
 
+  /** Returns true for the name of a consumer of any backup. It is always exempt from the cap. */
+  public static boolean isBackupConsumer(String consumerName) {
+    return TimelineOpener.isBackupConsumer(consumerName);
+  }
+
   public int getTimeline() {
     return timeline.number();
   }

@@ -126,23 +126,28 @@ final class ConsumerRestorer implements AutoCloseable {
     commits.forEach(CompletableFuture::join);
   }
 
-  /** Gives the consumers to their owners. Fails if one has expired during the restore. */
+  /** Gives the consumers to their owners. Then fails if one has expired during the restore. */
   void assignConsumers(RestoreAdmin admin) {
     Set<String> expiredNames =
         client.describeConsumers().join().stream()
             .filter(ConsumerDescription::isExpired)
             .map(ConsumerDescription::name)
             .collect(toSet());
+    List<String> lostNames = new ArrayList<>();
     for (SourceConsumer consumer : source.listConsumers()) {
       if (consumer.isExpired()) {
         continue;
       }
       if (expiredNames.contains(consumer.name())) {
-        throw new RestoreException(
-            "consumer=%s has expired during the restore. Restore into another cluster with a greater consumers.maxHeldShare."
-                .formatted(consumer.name()));
+        lostNames.add(consumer.name());
+      } else {
+        admin.assignConsumer(consumer);
       }
-      admin.assignConsumer(consumer);
+    }
+    if (!lostNames.isEmpty()) {
+      throw new RestoreException(
+          "consumer=%s has expired during the restore. Restore into another cluster with a greater consumers.maxHeldShare."
+              .formatted(String.join(",", lostNames)));
     }
   }
 

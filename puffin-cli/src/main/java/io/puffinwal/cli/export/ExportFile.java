@@ -3,6 +3,7 @@ package io.puffinwal.cli.export;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.puffinwal.backup.Backup;
 import io.puffinwal.cli.export.ExportLine.ConsumerLine;
 import io.puffinwal.cli.export.ExportLine.CursorLine;
 import io.puffinwal.cli.export.ExportLine.Header;
@@ -230,7 +231,8 @@ public final class ExportFile implements RestoreSource, AutoCloseable {
                     consumer.principal(),
                     consumer.expired(),
                     includesInternalLogs(consumer),
-                    Boolean.TRUE.equals(consumer.exemptFromCap()),
+                    requireNonNullElse(
+                        consumer.exemptFromCap(), Backup.isBackupConsumer(consumer.name())),
                     cursorsByConsumerName.getOrDefault(consumer.name(), Map.of())))
         .toList();
   }
@@ -240,6 +242,7 @@ public final class ExportFile implements RestoreSource, AutoCloseable {
     return consumersByName.values().stream()
         .filter(consumer -> !consumer.expired() && consumer.exemptFromCap() == null)
         .map(ConsumerLine::name)
+        .filter(name -> !Backup.isBackupConsumer(name))
         .toList();
   }
 

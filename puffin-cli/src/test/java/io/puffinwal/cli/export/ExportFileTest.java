@@ -167,6 +167,7 @@ class ExportFileTest {
                     "{'consumer':{'name':'stated','logPrefix':'','principal':'','includesInternalLogs':true,'exemptFromCap':true}}",
                     "{'consumer':{'name':'inferred','logPrefix':'','principal':''}}",
                     "{'consumer':{'name':'ordinary','logPrefix':'','principal':''}}",
+                    "{'consumer':{'name':'backup-0123456789ab','logPrefix':'','principal':''}}",
                     "{'cursor':{'consumer':'inferred','log':'_snapshots/group/held','sequence':1}}",
                     LINES.get(2))
                 .map(line -> line.replace('\'', '"'))
@@ -177,7 +178,8 @@ class ExportFileTest {
           .containsExactly(
               new SourceConsumer("stated", "", "", false, true, true, Map.of()),
               new SourceConsumer("inferred", "", "", false, true, false, Map.of()),
-              new SourceConsumer("ordinary", "", "", false, Map.of()));
+              new SourceConsumer("ordinary", "", "", false, Map.of()),
+              new SourceConsumer("backup-0123456789ab", "", "", false, false, true, Map.of()));
       assertThat(file.listConsumersWithUnknownFlags()).containsExactly("inferred", "ordinary");
     }
   }
