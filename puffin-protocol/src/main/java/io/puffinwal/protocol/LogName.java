@@ -3,8 +3,11 @@ package io.puffinwal.protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,12 @@ public final class LogName implements Comparable<LogName> {
 
   private static final byte[] SNAPSHOT_PREFIX = "_snapshots/".getBytes(StandardCharsets.UTF_8);
   private static final byte[] GROUP_PREFIX = "_groups/".getBytes(StandardCharsets.UTF_8);
+
+  /** A copy of a shorter name uses about as much heap as an entry of {@link #INTERNED_NAMES}. */
+  private static final int MIN_INTERNED_BYTES = 64;
+
+  /** The decoded long names that are still referenced. Guarded by itself. */
+  private static final Map<LogName, WeakReference<LogName>> INTERNED_NAMES = new WeakHashMap<>();
 
   private final byte[] bytes;
   private final long hash;
@@ -64,8 +73,22 @@ public final class LogName implements Comparable<LogName> {
     return new LogName(name.getBytes(StandardCharsets.UTF_8), /* mayBeRegister= */ true);
   }
 
+  /** Returns one instance for equal long names, which a log's replicas and requests then share. */
   public static LogName decode(ByteBuf in) {
-    return new LogName(Wire.readBytes(in), /* mayBeRegister= */ true);
+    LogName name = new LogName(Wire.readBytes(in), /* mayBeRegister= */ true);
+    return name.getLength() < MIN_INTERNED_BYTES ? name : internName(name);
+  }
+
+  private static LogName internName(LogName name) {
+    synchronized (INTERNED_NAMES) {
+      WeakReference<LogName> reference = INTERNED_NAMES.get(name);
+      LogName interned = reference == null ? null : reference.get();
+      if (interned != null) {
+        return interned;
+      }
+      INTERNED_NAMES.put(name, new WeakReference<>(name));
+      return name;
+    }
   }
 
   public void encode(ByteBuf out) {
