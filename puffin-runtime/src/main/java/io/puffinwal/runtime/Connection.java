@@ -69,6 +69,9 @@ public interface Connection {
    */
   default void setMaxReadBytes(int byteCount) {}
 
+  /** Makes later frames that span reads wait for {@code budget}. Not for an offloaded socket. */
+  default void setFrameBudget(FrameBudget budget) {}
+
   /** Returns the authenticated name of the other end, or null on a plaintext connection. */
   @Nullable String getPrincipal();
 

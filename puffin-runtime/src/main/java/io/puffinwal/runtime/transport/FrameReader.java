@@ -5,11 +5,13 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.message.Frames;
+import io.puffinwal.runtime.FrameBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a byte stream into frames. A frame within one read is decoded in place; the bytes of a
- * frame that spans reads are copied once, into a buffer of its size. Not thread-safe.
+ * frame that spans reads are copied once, into a buffer of its size. Until the {@link FrameBudget}
+ * has reserved that size, the buffer holds only the received bytes. Not thread-safe.
  */
 final class FrameReader {
 
@@ -17,11 +19,20 @@ final class FrameReader {
 
   private final Frames.Handler handler;
 
+  private FrameBudget budget = FrameBudget.UNLIMITED;
+
   private @Nullable ByteBuf partialFrame;
+
+  /** The size of {@link #partialFrame} once complete, or of a header while that is incomplete. */
+  private int frameBytes;
 
   FrameReader(ByteBufAllocator allocator, Frames.Handler handler) {
     this.allocator = allocator;
     this.handler = handler;
+  }
+
+  void setBudget(FrameBudget budget) {
+    this.budget = budget;
   }
 
   /**
@@ -34,8 +45,8 @@ final class FrameReader {
       if (partialFrame != null) {
         continuePartialFrame(partialFrame, in);
       } else if (!Frames.readFrame(in, handler)) {
-        int length = in.readableBytes() < Frames.HEADER_BYTES ? Frames.HEADER_BYTES : getLength(in);
-        partialFrame = allocator.directBuffer(length).writeBytes(in);
+        frameBytes = in.readableBytes() < Frames.HEADER_BYTES ? Frames.HEADER_BYTES : getLength(in);
+        partialFrame = allocator.directBuffer(reserveCapacity(in.readableBytes())).writeBytes(in);
       }
     }
   }
@@ -47,12 +58,15 @@ final class FrameReader {
 
   /**
    * Returns how many bytes to read so that the frames which they complete have at most {@code
-   * maxFrameBytes} together, or are only the incomplete one.
+   * maxFrameBytes} together, or are only the incomplete one. While frames wait for memory, a read
+   * should end with the current frame, because the received bytes of a waiting frame have no
+   * reservation.
    */
   int computeMaxReadBytes(int maxFrameBytes) {
+    int limitBytes = budget.hasWaitingFrames() ? 1 : maxFrameBytes;
     return partialFrame == null
-        ? maxFrameBytes
-        : Math.max(partialFrame.writableBytes(), maxFrameBytes - partialFrame.readableBytes());
+        ? limitBytes
+        : Math.max(frameBytes, limitBytes) - partialFrame.readableBytes();
   }
 
   /** Removes the bytes of the incomplete frame, which may be none. The caller releases them. */
@@ -70,16 +84,27 @@ final class FrameReader {
   }
 
   private void continuePartialFrame(ByteBuf frame, ByteBuf in) {
-    frame.writeBytes(in, Math.min(in.readableBytes(), frame.writableBytes()));
-    if (frame.isWritable()) {
+    int byteCount = Math.min(in.readableBytes(), frameBytes - frame.readableBytes());
+    if (frame.capacity() < frameBytes) {
+      frame.capacity(reserveCapacity(frame.readableBytes() + byteCount));
+    }
+    frame.writeBytes(in, byteCount);
+    if (frame.readableBytes() < frameBytes) {
       return;
     }
     if (Frames.readFrame(frame, handler)) {
       releaseBuffer();
+      budget.releaseFrame();
     } else {
       // The buffer held only the header, which readFrame has now validated.
-      frame.capacity(getLength(frame));
+      frameBytes = getLength(frame);
+      frame.capacity(reserveCapacity(Frames.HEADER_BYTES));
     }
+  }
+
+  /** Returns {@link #frameBytes} if they are reserved, and otherwise {@code receivedBytes}. */
+  private int reserveCapacity(int receivedBytes) {
+    return budget.tryReserveFrame(frameBytes) ? frameBytes : receivedBytes;
   }
 
   private static int getLength(ByteBuf frame) {

@@ -18,6 +18,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.runtime.FrameBudget;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.function.Function;
@@ -266,6 +267,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void setMaxReadBytes(int byteCount) {
     maxReadBytes = byteCount;
+  }
+
+  @Override
+  public void setFrameBudget(FrameBudget budget) {
+    frameReader.setBudget(budget);
   }
 
   int getMaxReadBytes() {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.runtime.FrameBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -55,6 +56,55 @@ class FrameReaderTest {
       bytes.release();
 
       assertThat(decoded).hasSizeLessThan(2);
+    }
+  }
+
+  @Property(tries = 200, seed = "1")
+  void holdsOnlyReceivedBytesUntilFrameIsReserved(@ForAll Random random) {
+    UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
+    List<Message> decoded = new ArrayList<>();
+    FrameReader reader = new FrameReader(allocator, (id, message) -> decoded.add(message));
+    StubBudget budget = new StubBudget();
+    reader.setBudget(budget);
+    Message expected = Failure.ofUnavailable("x".repeat(50_000));
+    SendQueue queue = new SendQueue(allocator);
+    queue.addMessage(2, expected);
+    long frameBytes = queue.getSizeBytes();
+
+    while (queue.getSizeBytes() > 0) {
+      assertThat(budget.releaseCount).isZero();
+      budget.isReserved |= random.nextInt(20) == 0;
+      ByteBuf bytes = queue.removeBytes(1 + generateSize(random));
+      reader.readFrames(bytes);
+      bytes.release();
+      if (!budget.isReserved) {
+        assertThat((long) reader.getBufferBytes())
+            .isLessThanOrEqualTo(frameBytes - queue.getSizeBytes());
+      }
+    }
+
+    assertThat(decoded).containsExactly(expected);
+    assertThat(budget.releaseCount).isOne();
+    assertThat(allocator.metric().usedDirectMemory()).isZero();
+  }
+
+  private static final class StubBudget implements FrameBudget {
+    boolean isReserved;
+    int releaseCount;
+
+    @Override
+    public boolean tryReserveFrame(int frameBytes) {
+      return isReserved;
+    }
+
+    @Override
+    public void releaseFrame() {
+      releaseCount++;
+    }
+
+    @Override
+    public boolean hasWaitingFrames() {
+      return !isReserved;
     }
   }
 

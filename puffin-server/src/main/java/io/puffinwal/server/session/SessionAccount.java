@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** What one connection holds of the {@link SessionBudget}, and whether it makes progress. */
 final class SessionAccount {
   /** Buffers up to this size are covered by the connection limit, and are not accounted. */
-  private static final int UNCHARGED_BYTES = 16 << 10;
+  static final int UNCHARGED_BYTES = 16 << 10;
 
   /** A connection that transfers less counts as stalled. */
   private static final int MIN_PROGRESS_BYTES = 64 << 10;
@@ -28,6 +28,7 @@ final class SessionAccount {
   private Connection connection;
   private SchedulingGroup bufferGroup = SchedulingGroup.APPEND;
   private AsyncSemaphore.@Nullable Permit bufferPermit;
+  private @Nullable FrameReservation frameReservation;
   private Runnable writabilityListener = () -> {};
   private long chargedBytes;
   private long lastQueuedBytes;
@@ -58,6 +59,16 @@ final class SessionAccount {
   Connection offloadSocket() {
     connection = connection.offloadSocket();
     return connection;
+  }
+
+  /** Makes the connection reserve each large frame before it allocates it. */
+  void enableFrameReservations(FrameReservation.Listener listener) {
+    frameReservation = new FrameReservation(budget, scope, listener);
+    connection.setFrameBudget(frameReservation);
+  }
+
+  boolean hasReservedFrame() {
+    return frameReservation != null && frameReservation.isReserved();
   }
 
   String getClientName() {

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Enforces {@link SessionLimits} across all connections, and selects the one to disconnect. */
@@ -18,16 +19,20 @@ public final class SessionBudget {
   /** The interval at which paused connections and charged buffers are checked. */
   static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
-  /** Longer than one TCP retransmission. Applies only while reads wait for buffer memory. */
+  /**
+   * Longer than one TCP retransmission. Applies only while reads or frames wait for buffer memory.
+   */
   private static final Duration STALL_TIMEOUT = Duration.ofMillis(500);
 
   private final EventLoop loop;
   private final SessionLimits limits;
   private final AsyncSemaphore bufferMemory;
+  private final AsyncSemaphore frameMemory;
   private final Set<SessionAccount> accounts = new LinkedHashSet<>();
   private final Set<SessionAccount> bufferingAccounts = new LinkedHashSet<>();
   private final Map<String, Integer> connectionCountByClient = new HashMap<>();
   private long requestCount;
+  private int waitingFrameCount;
   private EventLoop.@Nullable Timer pollTimer;
   private boolean isPollingResponses;
 
@@ -36,6 +41,21 @@ public final class SessionBudget {
     this.limits = limits;
     // Reads wait at half of the limit. The rest is for requests and responses that cannot wait.
     bufferMemory = new AsyncSemaphore(loop, limits.bufferBytes() / 2);
+    // One group gets half of a semaphore. Large frames thus hold at most 3/8, and reads continue.
+    frameMemory = new AsyncSemaphore(loop, limits.bufferBytes() / 4 * 3);
+  }
+
+  /** Returns the semaphore that admits frames. Their buffers count in the buffer memory too. */
+  AsyncSemaphore getFrameMemory() {
+    return frameMemory;
+  }
+
+  void addWaitingFrames(int frameCount) {
+    waitingFrameCount += frameCount;
+  }
+
+  boolean hasWaitingFrames() {
+    return waitingFrameCount > 0;
   }
 
   /** Returns the semaphore, in bytes, from which a read reserves its response before it starts. */
@@ -144,16 +164,19 @@ public final class SessionBudget {
     List.copyOf(bufferingAccounts).forEach(SessionAccount::updateCharge);
     bufferingAccounts.removeIf(account -> account.getChargedBytes() == 0);
     if (bufferMemory.hasWaiters()) {
-      disconnectStalledAccounts();
+      disconnectStalledAccounts(_ -> true);
+    } else if (hasWaitingFrames()) {
+      disconnectStalledAccounts(SessionAccount::hasReservedFrame);
     }
     pollTimer = null;
     bufferingAccounts.forEach(this::schedulePoll);
   }
 
-  private void disconnectStalledAccounts() {
+  private void disconnectStalledAccounts(Predicate<SessionAccount> blocksWaiters) {
     long nowNanos = loop.getNanoTime();
     List<SessionAccount> stalledAccounts =
         bufferingAccounts.stream()
+            .filter(blocksWaiters)
             .filter(account -> account.getStallNanos(nowNanos) >= STALL_TIMEOUT.toNanos())
             .toList();
     // Below this share, the waiters are waiting for running reads and not for stalled connections.

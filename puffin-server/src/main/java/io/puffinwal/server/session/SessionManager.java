@@ -196,7 +196,8 @@ public final class SessionManager {
     }
   }
 
-  private final class ServerSession implements Session, ConnectionListener, FlowControl.Source {
+  private final class ServerSession
+      implements Session, ConnectionListener, FlowControl.Source, FrameReservation.Listener {
     private final long id = ++lastSessionId;
     private final SessionAccount account;
     private final SessionAudit audit;
@@ -207,6 +208,9 @@ public final class SessionManager {
 
     /** Null until the handshake. */
     private FlowControl.@Nullable Gate gate;
+
+    /** Null unless an incomplete frame waits for its reservation. */
+    private EventLoop.@Nullable Timer frameWaitTimer;
 
     private AccessPolicy.Rights rights = (right, name) -> false;
     private TrafficClass trafficClass = TrafficClass.CONTROL;
@@ -228,7 +232,7 @@ public final class SessionManager {
 
     /** Ends a connection without a handshake, or whose client has vanished: clients ping. */
     private void checkSilence() {
-      if (!isPaused && !isClosed && ++silentCheckCount >= MAX_SILENT_CHECK_COUNT) {
+      if (!isReadPaused() && !isClosed && ++silentCheckCount >= MAX_SILENT_CHECK_COUNT) {
         disconnect(
             "received no %s for %d s"
                 .formatted(
@@ -335,6 +339,8 @@ public final class SessionManager {
         trafficClass = hello.trafficClass();
         if (trafficClass == TrafficClass.BULK) {
           connection = account.offloadSocket();
+        } else {
+          account.enableFrameReservations(this);
         }
         gate = flowControl.openGate(getPrincipal(), trafficClass, this);
         sessions.add(this);
@@ -385,8 +391,33 @@ public final class SessionManager {
     @Override
     public void setPaused(boolean isPaused) {
       this.isPaused = isPaused;
-      account.setReadPaused(isPaused);
-      connection.setReadEnabled(!isPaused);
+      updateReadEnabled();
+    }
+
+    @Override
+    public void handleWaitStart() {
+      // The sender's pings are not read meanwhile, and it disconnects from a silent node.
+      frameWaitTimer =
+          loop.schedulePeriodically(PARTIAL_FRAME_NOTICE_INTERVAL, this::announceState);
+      updateReadEnabled();
+    }
+
+    @Override
+    public void handleWaitEnd(int reservedBytes) {
+      Objects.requireNonNull(frameWaitTimer).cancel();
+      frameWaitTimer = null;
+      // The charge starts the stall timeout, even if the sender never continues.
+      account.recordSocketRead(0, reservedBytes);
+      updateReadEnabled();
+    }
+
+    private boolean isReadPaused() {
+      return isPaused || frameWaitTimer != null;
+    }
+
+    private void updateReadEnabled() {
+      account.setReadPaused(isReadPaused());
+      connection.setReadEnabled(!isReadPaused());
     }
 
     @Override

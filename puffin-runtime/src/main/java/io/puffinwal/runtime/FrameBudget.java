@@ -1,0 +1,34 @@
+package io.puffinwal.runtime;
+
+/** Admits the incoming frames of one connection that span socket reads. Used only on its loop. */
+public interface FrameBudget {
+  FrameBudget UNLIMITED =
+      new FrameBudget() {
+        @Override
+        public boolean tryReserveFrame(int frameBytes) {
+          return true;
+        }
+
+        @Override
+        public void releaseFrame() {}
+
+        @Override
+        public boolean hasWaitingFrames() {
+          return false;
+        }
+      };
+
+  /**
+   * Returns true if the connection may allocate its incomplete frame. Otherwise the budget disables
+   * reading until the frame is reserved, and the connection repeats the call with its next input.
+   */
+  boolean tryReserveFrame(int frameBytes);
+
+  /** Ends the reservation, or the wait for it, because the frame is complete. */
+  void releaseFrame();
+
+  /**
+   * Returns true if a frame of any connection waits, so that this one's next frame may wait too.
+   */
+  boolean hasWaitingFrames();
+}

@@ -1,0 +1,98 @@
+package io.puffinwal.simulation.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.protocol.Limits;
+import io.puffinwal.protocol.message.StateNotice;
+import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.server.replica.NodeMetrics;
+import io.puffinwal.server.session.SessionLimits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** More connections start a large frame at once than the node's connection buffers can hold. */
+class FrameReservationTest {
+  private static final int FRAME_BYTES = Limits.MAX_RECORD_BYTES;
+  private static final Duration STEP_DURATION = Duration.ofMillis(10);
+
+  private final ScriptedCluster cluster =
+      ScriptedCluster.startWithoutOracle(1, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE);
+
+  @Test
+  void completesAllFramesInOrderWithinTheLimit() {
+    List<RawClient> senders = startFrames(64, FRAME_BYTES);
+
+    for (int index = 0; index < senders.size(); index++) {
+      List<RawClient> remaining = senders.subList(index, senders.size());
+      int readingCount = (int) remaining.stream().filter(RawClient::isReadEnabled).count();
+      assertThat((long) readingCount * FRAME_BYTES)
+          .isBetween(1L, SessionLimits.EMBEDDED.bufferBytes() / 2);
+      assertThat(remaining.subList(0, readingCount)).allMatch(RawClient::isReadEnabled);
+      remaining.getFirst().finishFrame();
+      cluster.runFor(STEP_DURATION);
+    }
+
+    assertThat(senders).noneMatch(RawClient::isClosed);
+  }
+
+  @Test
+  void admitsSmallFrameWhileLargeFramesWait() {
+    assertThat(startFrames(64, FRAME_BYTES).getLast().isReadEnabled()).isFalse();
+
+    assertThat(startFrames(1, 100 << 10).getFirst().isReadEnabled()).isTrue();
+  }
+
+  @Test
+  void disconnectsOnlyStalledSendersWhoseReservationsOthersWaitFor() {
+    List<RawClient> senders = startFrames(30, FRAME_BYTES);
+
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(senders.getFirst().isClosed()).isTrue();
+    assertThat(senders.getLast().isClosed()).isFalse();
+    assertThat(senders.getLast().isReadEnabled()).isTrue();
+  }
+
+  @Test
+  void closedConnectionsReleaseReservationsAndLeaveTheQueue() {
+    List<RawClient> senders = startFrames(64, FRAME_BYTES);
+
+    senders.subList(0, 63).reversed().forEach(RawClient::close);
+    cluster.runFor(STEP_DURATION);
+
+    assertThat(senders.getLast().isReadEnabled()).isTrue();
+  }
+
+  @Test
+  void keepsWaitingConnectionAliveBehindSlowSenders() {
+    List<RawClient> senders = startFrames(20, FRAME_BYTES);
+    RawClient waiting = senders.getLast();
+
+    // The 50 s exceed the timeout for silent connections.
+    for (int count = 0; count < 20; count++) {
+      waiting.drainResponses();
+      for (int step = 0; step < 10; step++) {
+        senders.stream()
+            .filter(RawClient::isReadEnabled)
+            .forEach(sender -> sender.continueFrame(64 << 10, FRAME_BYTES));
+        cluster.runFor(Duration.ofMillis(250));
+      }
+      assertThat(waiting.getQueuedBytes()).isPositive();
+    }
+
+    assertThat(waiting.isReadEnabled()).isFalse();
+    assertThat(waiting.getLastResponse()).isInstanceOf(StateNotice.class);
+    assertThat(senders).noneMatch(RawClient::isClosed);
+  }
+
+  private List<RawClient> startFrames(int senderCount, int frameBytes) {
+    List<RawClient> senders = new ArrayList<>();
+    for (int count = 0; count < senderCount; count++) {
+      senders.add(new RawClient(cluster.getNode("a0"), "writer"));
+      senders.getLast().startFrame(frameBytes);
+    }
+    return senders;
+  }
+}
