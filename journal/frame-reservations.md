@@ -13,6 +13,7 @@ If the reservation must wait, the reader keeps only the received bytes, and the 
 
 - Frames above 256 KiB hold at most 3/8 of the connection buffers: five records of 2 MiB on the smallest node. Reads wait at one half, so they continue.
 - Smaller frames have their own queue. Otherwise a few slow senders of large records would delay every busy writer.
+- A frame is reserved once 1 KiB of it has arrived. My first version reserved at the header, so the 100 bare headers of `ResourceLimitsIT` each held up the queue for a stall timeout.
 - While any frame waits, a read ends with the current frame, or has 16 KiB. A waiting connection would otherwise hold a whole read of up to 512 KiB without a reservation.
 - While any frame waits, holders of reservations are disconnected if they transfer less than 64 KiB in 500 ms. That is the rule that already applied while reads wait.
 
@@ -35,11 +36,13 @@ The find's script, one run each on a busy machine. The tester's figures for 0.4.
 |---|---|---|---|
 | 512 MiB, 96 logs | 0.4.0 | 4.8 to 6.2 s | 47.8 s to over 100 s |
 | 512 MiB, 96 logs | With reservations | 2.1 s | 2.7 s |
+| 1 GiB, 160 logs | 0.4.0 | 95 MiB/s | 8 MiB/s |
+| 1 GiB, 160 logs | With reservations | 2.3 s, or 417 MiB/s | 3.2 s, or 300 MiB/s |
 
 ## Costs
 
 - Large frames wait behind slow senders of large frames, and behind connections that flow control has paused in the middle of one. The queue ignores principals.
-- Senders that stop after a header leave the queue at one group of reservations per 500 ms. They used to be disconnected at once.
+- Senders that stop in the middle of a frame leave the queue at one group of reservations per 500 ms. They used to be disconnected at once.
 - While frames wait, connections with small frames get reads of 16 KiB. That cost was not measured.
 
 The simulated network delivers whole frames, so random simulations do not exercise the reservations.

@@ -1,6 +1,6 @@
 # Large records from many clients collapsed the goodput
 
-Topic: capacity. Date: 2027-01-10. Result: Fixed. A node reserves a frame at its header, and the frame can then finish.
+Topic: capacity. Date: 2027-01-10. Result: Fixed. A node reserves a frame at its start, and the frame can then finish.
 
 Found by an independent tester of 0.4.0 (a model): find 4 of the limits tests of 0.4.0, `large-records-from-many-clients-collapse`.
 

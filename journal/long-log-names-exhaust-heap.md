@@ -11,7 +11,7 @@ Found by an independent tester of 0.4.0 (a model): find 3 of the limits tests of
 **Fix.** `LogName.decode` interns names of 64 bytes or more in a weak map. That one place covers requests, joins and the recovery of the store. An entry costs about 70 bytes, so shorter names are left alone.
 Decoding a long name takes a lock and a lookup, once per request that has the name.
 
-**Test.** `LogNameSharingTest`. The script passes (one run). During it, a node had 24,001 names for 91,711 replicas and 24,532 subscriptions, and 91 MiB of live objects.
+**Test.** `LogNameSharingTest`. The script passes (one run). In three of its ten rounds, 5 to 1,959 of the 24,000 opens failed, which the script accepts; their cause was not traced. During it, a node had 24,001 names for 91,711 replicas and 24,532 subscriptions, and 91 MiB of live objects.
 
 ## What stays open
 

@@ -5,7 +5,7 @@ public interface FrameBudget {
   FrameBudget UNLIMITED =
       new FrameBudget() {
         @Override
-        public boolean tryReserveFrame(int frameBytes) {
+        public boolean tryReserveFrame(int frameBytes, int receivedBytes) {
           return true;
         }
 
@@ -19,10 +19,11 @@ public interface FrameBudget {
       };
 
   /**
-   * Returns true if the connection may allocate its incomplete frame. Otherwise the budget disables
-   * reading until the frame is reserved, and the connection repeats the call with its next input.
+   * Returns true if the connection may allocate its incomplete frame. Otherwise it keeps only the
+   * {@code receivedBytes}, and repeats the call with its next input. The budget disables reading
+   * while the frame waits.
    */
-  boolean tryReserveFrame(int frameBytes);
+  boolean tryReserveFrame(int frameBytes, int receivedBytes);
 
   /** Ends the reservation, or the wait for it, because the frame is complete. */
   void releaseFrame();

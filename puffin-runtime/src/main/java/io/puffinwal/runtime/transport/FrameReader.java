@@ -63,10 +63,12 @@ final class FrameReader {
    * reservation.
    */
   int computeMaxReadBytes(int maxFrameBytes) {
-    int limitBytes = budget.hasWaitingFrames() ? 1 : maxFrameBytes;
+    if (budget.hasWaitingFrames()) {
+      return partialFrame == null ? 1 : Math.max(1, partialFrame.writableBytes());
+    }
     return partialFrame == null
-        ? limitBytes
-        : Math.max(frameBytes, limitBytes) - partialFrame.readableBytes();
+        ? maxFrameBytes
+        : Math.max(frameBytes, maxFrameBytes) - partialFrame.readableBytes();
   }
 
   /** Removes the bytes of the incomplete frame, which may be none. The caller releases them. */
@@ -104,7 +106,7 @@ final class FrameReader {
 
   /** Returns {@link #frameBytes} if they are reserved, and otherwise {@code receivedBytes}. */
   private int reserveCapacity(int receivedBytes) {
-    return budget.tryReserveFrame(frameBytes) ? frameBytes : receivedBytes;
+    return budget.tryReserveFrame(frameBytes, receivedBytes) ? frameBytes : receivedBytes;
   }
 
   private static int getLength(ByteBuf frame) {

@@ -93,7 +93,7 @@ class FrameReaderTest {
     int releaseCount;
 
     @Override
-    public boolean tryReserveFrame(int frameBytes) {
+    public boolean tryReserveFrame(int frameBytes, int receivedBytes) {
       return isReserved;
     }
 

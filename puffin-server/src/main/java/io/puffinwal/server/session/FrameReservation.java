@@ -7,12 +7,15 @@ import io.puffinwal.runtime.SchedulingGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory of one connection's incomplete frame. A frame is reserved whole at its header, in the
+ * The memory of one connection's incomplete frame. A frame is reserved whole at its start, in the
  * order of arrival, and can then finish. See journal/frame-reservations.md.
  */
 final class FrameReservation implements FrameBudget {
   /** Larger frames have a queue of their own, so that slow senders of them delay no smaller one. */
   private static final int MAX_SMALL_FRAME_BYTES = 256 << 10;
+
+  /** A sender that stops after a header would otherwise delay the queue by a stall timeout. */
+  private static final int MIN_RECEIVED_BYTES = 1 << 10;
 
   /** Pauses and resumes the connection. */
   interface Listener {
@@ -44,11 +47,11 @@ final class FrameReservation implements FrameBudget {
   }
 
   @Override
-  public boolean tryReserveFrame(int frameBytes) {
+  public boolean tryReserveFrame(int frameBytes, int receivedBytes) {
     if (permit != null || frameBytes <= SessionAccount.UNCHARGED_BYTES) {
       return true;
     }
-    if (waitScope != null || connectionScope.isClosed()) {
+    if (receivedBytes < MIN_RECEIVED_BYTES || waitScope != null || connectionScope.isClosed()) {
       return false;
     }
     // The groups only select a queue and its weight. Any request may use either.

@@ -3,6 +3,7 @@ package io.puffinwal.simulation.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.Limits;
+import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.replica.NodeMetrics;
@@ -35,6 +36,16 @@ class FrameReservationTest {
     }
 
     assertThat(senders).noneMatch(RawClient::isClosed);
+  }
+
+  @Test
+  void headersWithoutBodiesDelayNoFrame() {
+    for (int count = 0; count < 100; count++) {
+      new RawClient(cluster.getNode("a0"), "stalled")
+          .startFrame(Limits.MAX_FRAME_BYTES, Frames.HEADER_BYTES);
+    }
+
+    assertThat(startFrames(1, FRAME_BYTES).getFirst().isReadEnabled()).isTrue();
   }
 
   @Test
@@ -91,7 +102,7 @@ class FrameReservationTest {
     List<RawClient> senders = new ArrayList<>();
     for (int count = 0; count < senderCount; count++) {
       senders.add(new RawClient(cluster.getNode("a0"), "writer"));
-      senders.getLast().startFrame(frameBytes);
+      senders.getLast().startFrame(frameBytes, 16 << 10);
     }
     return senders;
   }
