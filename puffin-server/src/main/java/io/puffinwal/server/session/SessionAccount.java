@@ -163,6 +163,12 @@ final class SessionAccount {
     updateCharge();
   }
 
+  /** Restarts the stall timeout after a wait, and charges the frame before its sender continues. */
+  void recordFrameReservation(int reservedBytes) {
+    lastProgressNanos = loop.getNanoTime();
+    recordSocketRead(0, reservedBytes);
+  }
+
   /** Charges the current size of the buffers, which may disconnect this or another connection. */
   void updateCharge() {
     if (scope.isClosed()) {

@@ -406,8 +406,7 @@ public final class SessionManager {
     public void handleWaitEnd(int reservedBytes) {
       Objects.requireNonNull(frameWaitTimer).cancel();
       frameWaitTimer = null;
-      // The charge starts the stall timeout, even if the sender never continues.
-      account.recordSocketRead(0, reservedBytes);
+      account.recordFrameReservation(reservedBytes);
       updateReadEnabled();
     }
 
