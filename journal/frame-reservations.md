@@ -13,7 +13,7 @@ If the reservation must wait, the reader keeps only the received bytes, and the 
 
 - Frames above 256 KiB hold at most 3/8 of the connection buffers: five records of 2 MiB on the smallest node. Reads wait at one half, so they continue.
 - Smaller frames have their own queue. Otherwise a few slow senders of large records would delay every busy writer.
-- A frame is reserved once 1 KiB of it has arrived. My first version reserved at the header, so the 100 bare headers of `ResourceLimitsIT` each held up the queue for a stall timeout.
+- A frame is reserved once 1 KiB of it has arrived. My first version reserved at the header, so the 100 bare headers of `ResourceLimitsIT` each held up the queue for a stall timeout. That test took 55 s instead of 12 s (one run each).
 - While any frame waits, a read ends with the current frame, or has 16 KiB. A waiting connection would otherwise hold a whole read of up to 512 KiB without a reservation.
 - While any frame waits, holders of reservations are disconnected if they transfer less than 64 KiB in 500 ms. That is the rule that already applied while reads wait.
 
