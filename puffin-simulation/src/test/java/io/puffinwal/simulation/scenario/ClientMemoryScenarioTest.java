@@ -199,6 +199,25 @@ class ClientMemoryScenarioTest extends DirectClientScenario {
   }
 
   @RepeatedTest(1)
+  void queuedOutcomesRefuseNoWriterWithoutPendingAppends() {
+    startWriter(builder -> builder.setCallbackExecutor(tasks::add).setMaxPendingBytes(4 << 20));
+    List<LogWriter> writers =
+        IntStream.range(0, 40)
+            .mapToObj(index -> waitForQueuedResult(client.openWriter("ledger/" + index)))
+            .toList();
+    LogWriter idleWriter = waitForQueuedResult(client.openWriter("idle"));
+    for (int round = 0; round < 20; round++) {
+      writers.forEach(writer -> appendUntilRefused(100, () -> writer.appendRecord(new byte[1])));
+      runMillis(100);
+    }
+    assertThat(client.getMetrics().pendingBytes()).isGreaterThan(2 << 20);
+
+    CompletableFuture<Long> append = idleWriter.appendRecord(new byte[Limits.MAX_RECORD_BYTES]);
+
+    assertThat(waitForQueuedResult(append)).isZero();
+  }
+
+  @RepeatedTest(1)
   void stalledBatchesAreHeldOnceAndCommitAfterTheOutage() {
     checkStalledBatches(node -> node.getProcess().resume());
   }

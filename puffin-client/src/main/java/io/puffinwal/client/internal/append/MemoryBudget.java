@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.append;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -14,6 +15,9 @@ import java.util.concurrent.atomic.LongAdder;
  * <p>The last quarter of the limit goes to the logs that have the fewest pending bytes: the more a
  * log holds, the more it must leave free. Logs with a backlog therefore converge to equal amounts,
  * and those with less are still accepted. See journal/fairness.md.
+ *
+ * <p>Outcomes never refuse a log without pending appends. Their release depends on the
+ * application's callbacks, which may be waiting for that append.
  */
 public final class MemoryBudget {
   /** The waits of one log, or of the blocking appends, for released memory. */
@@ -39,6 +43,10 @@ public final class MemoryBudget {
 
   private volatile long limitBytes;
   private final AtomicLongArray totals = new AtomicLongArray(RELEASED + 17);
+
+  /** The part of the used bytes that outcomes hold. */
+  private final AtomicLong outcomeBytes = new AtomicLong();
+
   private final LongAdder refusalCount = new LongAdder();
   private final Set<Waiter> waiters = new LinkedHashSet<>();
 
@@ -73,8 +81,15 @@ public final class MemoryBudget {
   }
 
   /** Reserves without regard to the limit. */
-  void forceReservation(int byteCount) {
+  void chargeOutcomes(int byteCount) {
+    outcomeBytes.addAndGet(byteCount);
     totals.addAndGet(RESERVED, byteCount);
+  }
+
+  /** Thread-safe. */
+  void releaseOutcomes(int byteCount) {
+    cancelReservation(byteCount);
+    outcomeBytes.addAndGet(-byteCount);
   }
 
   /** Reverts a reservation. Thread-safe. */
@@ -102,7 +117,9 @@ public final class MemoryBudget {
   }
 
   private long getHeadroomBytes(long logPendingBytes) {
-    return Math.min(limitBytes / 4, logPendingBytes * FREE_BYTES_PER_PENDING_BYTE);
+    return logPendingBytes == 0
+        ? -outcomeBytes.get()
+        : Math.min(limitBytes / 4, logPendingBytes * FREE_BYTES_PER_PENDING_BYTE);
   }
 
   public long getUsedBytes() {

@@ -12,12 +12,12 @@ public record OutcomeCharge(MemoryBudget budget, CallDispatcher dispatcher)
 
   @Override
   public void chargeBlock() {
-    budget.forceReservation(BLOCK_BYTES);
+    budget.chargeOutcomes(BLOCK_BYTES);
   }
 
   @Override
   public void releaseBlock() {
-    budget.cancelReservation(BLOCK_BYTES);
+    budget.releaseOutcomes(BLOCK_BYTES);
     // Otherwise even the largest append has fitted before, so no wait depends on this release.
     if (budget.isScarce(Limits.MAX_BATCH_BYTES + BLOCK_BYTES)) {
       dispatcher.tryExecute(budget::notifyWaitingQueues);
