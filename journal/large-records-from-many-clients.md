@@ -10,4 +10,5 @@ Found by an independent tester of 0.4.0 (a model): find 4 of the limits tests of
 
 **Fix.** [Frame reservations](frame-reservations.md).
 
-**Tests.** `FrameReservationTest` and `FrameReaderTest.holdsOnlyReceivedBytesUntilFrameIsReserved`. The script passes: 2.7 s with 96 clients and 2.1 s with 8, without a disconnect (one run on a busy machine).
+**Tests.** `FrameReservationTest` and `FrameReaderTest.holdsOnlyReceivedBytesUntilFrameIsReserved`. The script passed in three of three runs on a busy machine: 2.5 to 2.7 s with 96 clients, and 1.5 to 2.1 s with 8.
+The last run, the only one of the final code, logged three disconnects for full buffers, and the others none. Their cause was not traced.
