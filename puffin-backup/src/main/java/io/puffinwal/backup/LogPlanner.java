@@ -8,11 +8,13 @@ import io.puffinwal.backup.format.LogVersion;
 import io.puffinwal.backup.format.StoredConsumer;
 import io.puffinwal.backup.format.UploadSummary;
 import io.puffinwal.backup.read.ShardView;
+import io.puffinwal.backup.store.DamagedObjectException;
 import io.puffinwal.restore.SourceLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,9 +26,16 @@ final class LogPlanner {
   /** Only a wrong clock or a long backlog dates a change this far after its upload's watermark. */
   private static final Duration MAX_CHANGE_DELAY = Duration.ofMinutes(10);
 
-  /** {@code hasFutureChange} is explained at {@link RestorePoint#listLogsWithFutureChanges}. */
+  /**
+   * @param internalLogConsumerNames the consumers without a stored flag for internal logs whose
+   *     cursor in this log proves that flag
+   * @param hasFutureChange see {@link RestorePoint#listLogsWithFutureChanges}
+   */
   record PlannedLog(
-      SourceLog log, Map<String, Long> cursorsByConsumerName, boolean hasFutureChange) {}
+      SourceLog log,
+      Map<String, Long> cursorsByConsumerName,
+      Set<String> internalLogConsumerNames,
+      boolean hasFutureChange) {}
 
   private record Range(long firstSequence, long endSequence) {}
 
@@ -60,6 +69,14 @@ final class LogPlanner {
   }
 
   PlannedLog planLog(String name) throws IOException {
+    return planLog(name, null);
+  }
+
+  /**
+   * Plans the log {@code name}. With {@code snapshot}, the log is truncated up to that snapshot at
+   * most, whatever its own timestamps are.
+   */
+  PlannedLog planLog(String name, @Nullable RestoredSnapshot snapshot) throws IOException {
     LogTail tail = tails.get(name);
     // Tokens that were granted after the time stay fenced too.
     LogVersion last =
@@ -71,13 +88,19 @@ final class LogPlanner {
     }
     long storedSequence = view.getFirstSequence(name, tail);
     LogVersion version = findVersion(name, timeMillis);
+    long truncationPoint = findTruncationPoint(name, version, storedSequence, snapshot);
     Map<String, Long> cursors = new HashMap<>();
+    Set<String> internalLogConsumerNames = new HashSet<>();
+    var cursorFinder = new CursorFinder(name, storedSequence);
     for (StoredConsumer consumer : consumers) {
       if (consumer.holdsVersion(name, version)) {
-        cursors.merge(consumer.name(), findCursor(name, version, consumer), Math::min);
+        cursors.merge(consumer.name(), cursorFinder.findCursor(version, consumer), Math::min);
+        if (!consumer.holdsLog(name) && hasSampledCursor(name, requireNonNull(version), consumer)) {
+          internalLogConsumerNames.add(consumer.name());
+        }
       }
     }
-    long neededSequence = cursors.values().stream().reduce(getTruncationPoint(version), Math::min);
+    long neededSequence = cursors.values().stream().reduce(truncationPoint, Math::min);
     Range range = findRange(name, tail, Math.max(storedSequence, neededSequence));
     if (version == null && range.endSequence == storedSequence) {
       return planLaterLog(name, last);
@@ -90,14 +113,84 @@ final class LogPlanner {
         new SourceLog(
             name,
             range.firstSequence,
-            Math.clamp(getTruncationPoint(version), range.firstSequence, range.endSequence),
+            Math.clamp(truncationPoint, range.firstSequence, range.endSequence),
             range.endSequence,
             isDeleted,
             last.epoch(),
             last.tokenOffset(),
             Math.min(timeMillis, tail.lastRecord().timestampMillis())),
         isDeleted ? Map.of() : cursors,
+        internalLogConsumerNames,
         hasFutureChange(name));
+  }
+
+  /** Returns the snapshot in {@code log}, or null if that is not the snapshot log of a group. */
+  @Nullable RestoredSnapshot readSnapshot(SourceLog log) throws IOException {
+    if (!LogSelection.isSnapshotLog(log.name()) || log.isDeleted()) {
+      return null;
+    }
+    long storedEndSequence = requireNonNull(tails.get(log.name())).getEndSequence();
+    return RestoredSnapshot.readSnapshot(
+        view, log, /* hasSuccessor= */ log.endSequence() < storedEndSequence);
+  }
+
+  /**
+   * Returns the last truncation point up to {@code version} whose cause the restore has. Without a
+   * {@code snapshot}, a truncation is postponed if the restore omits the last record that it has
+   * removed, or the first that it has kept, which is its cause in a log of snapshots.
+   */
+  private long findTruncationPoint(
+      String name,
+      @Nullable LogVersion version,
+      long storedSequence,
+      @Nullable RestoredSnapshot snapshot)
+      throws IOException {
+    long point = getTruncationPoint(version);
+    if (point <= storedSequence
+        || requireNonNull(version).isDeleted()
+        || (snapshot == null && !isTruncationPostponed(name, point))) {
+      return point;
+    }
+    long creationSequence =
+        view.listDeletions(name, storedSequence, lastUploadNumber).stream()
+            .mapToLong(LogVersion::truncationPoint)
+            .filter(sequence -> sequence <= point)
+            .reduce(storedSequence, Math::max);
+    if (snapshot != null) {
+      return Math.clamp(snapshot.endSequence(), creationSequence, point);
+    }
+    long omittedSequence = view.findSequenceAfter(name, creationSequence, timeMillis);
+    LogVersion earlier =
+        view.findVersionBefore(name, later -> later.truncationPoint() >= omittedSequence);
+    return Math.clamp(getTruncationPoint(earlier), creationSequence, point);
+  }
+
+  private boolean isTruncationPostponed(String name, long point) throws IOException {
+    long omittedSequence = view.findSequenceAfter(name, point - 1, timeMillis);
+    if (omittedSequence != point) {
+      return omittedSequence < point;
+    }
+    // A consumer can receive a truncation before the record that it has kept. If that record
+    // existed then, it precedes the first progress after the truncation's observation.
+    LogVersion truncation = view.findTruncation(name, point);
+    long maxUploadNumber =
+        Math.max(
+            truncation.uploadNumber(),
+            view.findUploadNumber(truncation.timeMillis() - 2 * MAX_CLOCK_ERROR_MILLIS));
+    try {
+      return view.readRecord(name, point).uploadNumber() <= maxUploadNumber;
+    } catch (DamagedObjectException e) {
+      // The record follows the restored range, so its loss must not fail the restore.
+      return true;
+    }
+  }
+
+  /** Release 0.4.0 also gave a consumer without internal logs a cursor at each deletion of one. */
+  private boolean hasSampledCursor(String name, LogVersion version, StoredConsumer consumer)
+      throws IOException {
+    long cursor = requireNonNull(version.cursors().get(consumer.id()));
+    return view.listDeletions(name, cursor - 1, lastUploadNumber).stream()
+        .noneMatch(deletion -> deletion.truncationPoint() == cursor);
   }
 
   /** Restores a log that was created later as deleted at sequence 0, which fences its tokens. */
@@ -105,6 +198,7 @@ final class LogPlanner {
     return new PlannedLog(
         new SourceLog(name, 0, 0, 0, /* isDeleted= */ true, last.epoch(), last.tokenOffset(), 0),
         Map.of(),
+        Set.of(),
         /* hasFutureChange= */ false);
   }
 
@@ -151,31 +245,60 @@ final class LogPlanner {
         || view.findSequenceAfter(name, startSequence, deletion.timeMillis() - 1) < endSequence;
   }
 
-  /**
-   * Returns a sequence at or before the cursor of {@code consumer} in {@code version}. Without a
-   * sample, that is the first record that the log had kept before the consumer's registration: its
-   * truncation point, or what an earlier consumer held.
-   */
-  private long findCursor(String name, @Nullable LogVersion version, StoredConsumer consumer)
-      throws IOException {
-    if (version == null) {
-      return 0;
+  /** Finds the cursors in one log. It visits each registration time once. Not thread-safe. */
+  private final class CursorFinder {
+    private final String name;
+    private final long storedSequence;
+    private final Map<Long, Long> keptSequencesByMillis = new HashMap<>();
+
+    CursorFinder(String name, long storedSequence) {
+      this.name = name;
+      this.storedSequence = storedSequence;
     }
-    Long sample = version.cursors().get(consumer.id());
-    if (sample != null) {
-      return sample;
+
+    /** Returns a sequence at or before the cursor of {@code consumer} in {@code version}. */
+    long findCursor(@Nullable LogVersion version, StoredConsumer consumer) throws IOException {
+      if (version == null) {
+        return 0;
+      }
+      Long sample = version.cursors().get(consumer.id());
+      return sample != null
+          ? sample
+          : findKeptSequence(Math.min(consumer.absenceMillis(), timeMillis));
     }
-    long absenceMillis = Math.min(consumer.absenceMillis(), timeMillis);
-    LogVersion earlier = findVersion(name, absenceMillis);
-    long cursor = getTruncationPoint(earlier);
-    if (cursor > 0) {
-      for (StoredConsumer other : listConsumersAround(absenceMillis)) {
-        if (other.absenceMillis() < absenceMillis && other.holdsVersion(name, earlier)) {
-          cursor = Math.min(cursor, findCursor(name, earlier, other));
+
+    /**
+     * Returns the first record that the log had kept at {@code absenceMillis}: its truncation
+     * point, or what an earlier consumer held. The chain of earlier consumers can exceed the depth
+     * of the call stack.
+     */
+    private long findKeptSequence(long absenceMillis) throws IOException {
+      var pendingTimes = new TreeSet<>(List.of(absenceMillis));
+      while (!keptSequencesByMillis.containsKey(absenceMillis)) {
+        long keptMillis = pendingTimes.first();
+        LogVersion version = findVersion(name, keptMillis);
+        long sequence = getTruncationPoint(version);
+        if (version != null && sequence > storedSequence) {
+          for (StoredConsumer other : listConsumersAround(keptMillis)) {
+            if (other.absenceMillis() < keptMillis && other.holdsVersion(name, version)) {
+              Long cursor =
+                  version
+                      .cursors()
+                      .getOrDefault(other.id(), keptSequencesByMillis.get(other.absenceMillis()));
+              if (cursor == null) {
+                pendingTimes.add(other.absenceMillis());
+              } else {
+                sequence = Math.min(sequence, cursor);
+              }
+            }
+          }
+        }
+        if (pendingTimes.first() == keptMillis) {
+          keptSequencesByMillis.put(pendingTimes.removeFirst(), sequence);
         }
       }
+      return requireNonNull(keptSequencesByMillis.get(absenceMillis));
     }
-    return cursor;
   }
 
   private List<StoredConsumer> listConsumersAround(long absenceMillis) throws IOException {

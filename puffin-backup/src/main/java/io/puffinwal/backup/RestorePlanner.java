@@ -10,7 +10,9 @@ import io.puffinwal.backup.read.MissingPartException;
 import io.puffinwal.backup.read.PartChecker;
 import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.backup.read.ShardView;
+import io.puffinwal.backup.store.ObjectStore;
 import io.puffinwal.restore.SourceConsumer;
+import io.puffinwal.restore.SourceLog;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the range of each log, and the cursor of each consumer, at one time. */
@@ -32,6 +35,8 @@ final class RestorePlanner {
   private static final int SHARD_CONCURRENCY = 2;
 
   private static final int LOG_CONCURRENCY = 32;
+
+  private record ShardPlan(List<PlannedLog> logs, List<RestoredSnapshot> snapshots) {}
 
   private final long timeMillis;
   private final String logPrefix;
@@ -66,12 +71,21 @@ final class RestorePlanner {
     checkTime(range, timeMillis);
     var planner =
         new RestorePlanner(timeMillis, logPrefix, listConsumers(shards, timeMillis, logPrefix));
+    ObjectStore store = shards.getFirst().getStore();
+    List<ShardPlan> plans =
+        ConcurrentRequests.mapAll(
+            store, shards, SHARD_CONCURRENCY, shard -> shard.runQuery(planner::planShard));
+    var snapshots =
+        new SnapshotIndex(plans.stream().flatMap(plan -> plan.snapshots.stream()).toList());
     List<PlannedLog> logs = new ArrayList<>();
     ConcurrentRequests.mapAll(
-            shards.getFirst().getStore(),
-            shards,
+            store,
+            IntStream.range(0, shards.size()).boxed().toList(),
             SHARD_CONCURRENCY,
-            shard -> shard.runQuery(planner::planShard))
+            index ->
+                shards
+                    .get(index)
+                    .runQuery(view -> planner.fitLogs(view, plans.get(index).logs, snapshots)))
         .forEach(logs::addAll);
     // Retention may have advanced meanwhile.
     checkTime(TimeRange.readRange(shards), timeMillis);
@@ -89,6 +103,12 @@ final class RestorePlanner {
         logs.stream()
             .filter(PlannedLog::hasFutureChange)
             .map(planned -> planned.log().name())
+            .sorted()
+            .toList(),
+        logs.stream()
+            .map(PlannedLog::log)
+            .filter(log -> snapshots.findSnapshotOutsideRange(log) != null)
+            .map(SourceLog::name)
             .sorted()
             .toList());
   }
@@ -164,7 +184,7 @@ final class RestorePlanner {
     return consumers.values();
   }
 
-  private List<PlannedLog> planShard(ShardView view) throws IOException {
+  private ShardPlan planShard(ShardView view) throws IOException {
     var planner = new LogPlanner(view, timeMillis, consumers);
     List<PlannedLog> logs =
         ConcurrentRequests.mapAll(
@@ -172,8 +192,40 @@ final class RestorePlanner {
             planner.listLogNames().stream().filter(this::maySelectLog).toList(),
             LOG_CONCURRENCY,
             planner::planLog);
-    PartChecker.checkParts(view, logs.stream().map(PlannedLog::log).toList());
-    return logs;
+    List<SourceLog> sourceLogs = logs.stream().map(PlannedLog::log).toList();
+    PartChecker.checkParts(view, sourceLogs);
+    List<Optional<RestoredSnapshot>> snapshots =
+        ConcurrentRequests.mapAll(
+            view.getShard().store(),
+            sourceLogs,
+            LOG_CONCURRENCY,
+            log -> Optional.ofNullable(planner.readSnapshot(log)));
+    return new ShardPlan(logs, snapshots.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** Plans each of {@code logs} again whose range does not contain its snapshot. */
+  private List<PlannedLog> fitLogs(ShardView view, List<PlannedLog> logs, SnapshotIndex snapshots)
+      throws IOException {
+    if (logs.stream()
+        .allMatch(planned -> snapshots.findSnapshotOutsideRange(planned.log()) == null)) {
+      return logs;
+    }
+    var planner = new LogPlanner(view, timeMillis, consumers);
+    List<PlannedLog> fittedLogs =
+        ConcurrentRequests.mapAll(
+            view.getShard().store(),
+            logs,
+            LOG_CONCURRENCY,
+            planned -> {
+              RestoredSnapshot snapshot = snapshots.findSnapshotOutsideRange(planned.log());
+              if (snapshot == null) {
+                return planned;
+              }
+              PlannedLog fitted = planner.planLog(planned.log().name(), snapshot);
+              return snapshot.isOutsideRange(fitted.log()) ? planned : fitted;
+            });
+    PartChecker.checkParts(view, fittedLogs.stream().map(PlannedLog::log).toList());
+    return fittedLogs;
   }
 
   private boolean maySelectLog(String name) {
@@ -200,7 +252,9 @@ final class RestorePlanner {
         consumer.includesInternalLogs()
             || (!consumer.isExpired()
                 && consumer.logPrefix().isEmpty()
-                && !cursors.keySet().stream().allMatch(consumer::holdsLog));
+                && logs.stream()
+                    .anyMatch(
+                        planned -> planned.internalLogConsumerNames().contains(consumer.name())));
     return new SourceConsumer(
         consumer.name(),
         consumer.logPrefix(),

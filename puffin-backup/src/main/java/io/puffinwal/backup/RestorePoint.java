@@ -24,6 +24,7 @@ public final class RestorePoint implements RestoreSource {
   private final List<SourceLog> logs;
   private final List<SourceConsumer> consumers;
   private final List<String> logsWithFutureChanges;
+  private final List<String> logsWithUnusableSnapshots;
   private final LongAdder readRecordCount = new LongAdder();
 
   RestorePoint(
@@ -31,12 +32,14 @@ public final class RestorePoint implements RestoreSource {
       Instant time,
       List<SourceLog> logs,
       List<SourceConsumer> consumers,
-      List<String> logsWithFutureChanges) {
+      List<String> logsWithFutureChanges,
+      List<String> logsWithUnusableSnapshots) {
     this.shards = shards;
     this.time = time;
     this.logs = logs;
     this.consumers = consumers;
     this.logsWithFutureChanges = logsWithFutureChanges;
+    this.logsWithUnusableSnapshots = logsWithUnusableSnapshots;
   }
 
   /** Returns the time through which every log is complete. */
@@ -51,6 +54,14 @@ public final class RestorePoint implements RestoreSource {
    */
   public List<String> listLogsWithFutureChanges() {
     return logsWithFutureChanges;
+  }
+
+  /**
+   * Returns the names of the logs whose range does not contain the restored snapshot of their owner
+   * group, because the log or its snapshots have future timestamps.
+   */
+  public List<String> listLogsWithUnusableSnapshots() {
+    return logsWithUnusableSnapshots;
   }
 
   /** Returns the number of records that a restore has compared or appended so far. */

@@ -107,6 +107,8 @@ final class BackupSimulation {
     receipts = new ReceiptWriter(store, timeline);
     hasBacklogs = seed % 3 == 0;
     cluster.datesLogsInFuture = seed % 5 < 2;
+    cluster.raisesTimestamps = seed % 7 < 3;
+    cluster.hasJobConsumers = seed % 11 == 4;
     writesReceipts = seed % 2 == 0;
     limits =
         new Compactor.Limits(

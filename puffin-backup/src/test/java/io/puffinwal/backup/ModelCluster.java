@@ -13,6 +13,8 @@ import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.UnavailableException;
+import io.puffinwal.ownership.internal.io.Chunk;
+import io.puffinwal.ownership.internal.io.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -32,6 +34,9 @@ final class ModelCluster implements SourceCluster {
   static final String CONSUMER_NAME = "warehouse";
   private static final String SNAPSHOT_PREFIX = "_snapshots/group/";
   private static final long CLOCK_JUMP_MILLIS = 1_000_000_000;
+  private static final int MAX_RAISE_MILLIS = 5000;
+  private static final long JOB_INTERVAL_MILLIS = 500;
+  private static final int CONCURRENT_JOB_COUNT = 6;
   private static final int SNAPSHOTTED_LOG_COUNT = 4;
   private static final List<String> LOG_NAMES =
       IntStream.iterate(0, index -> index + 1)
@@ -49,6 +54,12 @@ final class ModelCluster implements SourceCluster {
 
   /** Whether the writers of the logs that get deleted may have a clock that is days ahead. */
   boolean datesLogsInFuture;
+
+  /** Whether the logs with snapshots may be dated seconds ahead, and rarely days. */
+  boolean raisesTimestamps;
+
+  /** Whether short jobs register overlapping consumers, whose cursors the backup never samples. */
+  boolean hasJobConsumers;
 
   private final Random random;
   private final List<ModelLog> applicationLogs = new ArrayList<>();
@@ -94,6 +105,11 @@ final class ModelCluster implements SourceCluster {
         openLog(log);
       }
     } else if (choice < 30) {
+      if (raisesTimestamps && log.snapshotLog != null && random.nextInt(10) == 0) {
+        long leadMillis =
+            random.nextInt(20) == 0 ? CLOCK_JUMP_MILLIS : random.nextInt(MAX_RAISE_MILLIS);
+        log.lastTimestampMillis = Math.max(log.lastTimestampMillis, nowMillis + leadMillis);
+      }
       appendBatch(log, null, 1 + random.nextInt(3));
     } else if (choice < 55) {
       ModelLog debited = applicationLogs.get(random.nextInt(applicationLogs.size()));
@@ -117,10 +133,15 @@ final class ModelCluster implements SourceCluster {
     if (hasFaults && random.nextInt(20) == 0) {
       return failedFuture(new UnavailableException("Injected failure"));
     }
-    return completedFuture(
-        hasConsumer()
-            ? List.of(new ConsumerDescription(7, CONSUMER_NAME, "ledger/", "owner", false))
-            : List.of());
+    List<ConsumerDescription> consumers = new ArrayList<>();
+    if (hasConsumer()) {
+      consumers.add(new ConsumerDescription(7, CONSUMER_NAME, "ledger/", "owner", false));
+    }
+    for (int index = 0; hasJobConsumers && index < CONCURRENT_JOB_COUNT; index++) {
+      long id = nowMillis / JOB_INTERVAL_MILLIS - index;
+      consumers.add(new ConsumerDescription(id, "job-" + id, "ledger/", "owner", false));
+    }
+    return completedFuture(consumers);
   }
 
   @Override
@@ -184,6 +205,9 @@ final class ModelCluster implements SourceCluster {
     for (int index = 0; index < recordCount; index++) {
       byte[] payload = new byte[random.nextInt(100)];
       random.nextBytes(payload);
+      if (log.name.startsWith(SNAPSHOT_PREFIX)) {
+        payload = Chunk.encodeRecord(new Message(requireNonNull(cause).endSequence(), payload), 0);
+      }
       long sequence = log.getEndSequence() + log.pendingEntries.size();
       var record =
           new LogRecord(sequence, log.epoch, payload, log.lastTimestampMillis, index, recordCount);

@@ -13,6 +13,7 @@ import io.puffinwal.restore.SourceConsumer;
 import io.puffinwal.restore.SourceLog;
 import io.puffinwal.restore.SourceRecord;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 
 /** Compares a restore point with the true history of a {@link ModelCluster}. */
@@ -64,12 +65,21 @@ final class RestoreOracle {
         .isGreaterThanOrEqualTo(expectedEnd);
   }
 
+  /**
+   * A restored record of the next creation takes the preceding deletion along. That record was
+   * accepted by the restored time plus the clock error, so the deletion must be too.
+   */
+  private boolean startsAtCreation(ModelLog log, SourceLog restored, long sequence) {
+    return sequence < restored.endSequence()
+        && log.creationSequences.contains(sequence)
+        && sequence <= log.getTruncationPoint(timeMillis + CLOCK_ERROR_MILLIS);
+  }
+
   private void checkRecords(ModelLog log, SourceLog restored) throws IOException {
-    // A record of the next creation takes the preceding deletion along.
-    boolean startsAtCreation =
-        restored.truncationPoint() < restored.endSequence()
-            && log.creationSequences.contains(restored.truncationPoint());
-    assertThat(startsAtCreation ? 0 : restored.truncationPoint())
+    assertThat(
+            startsAtCreation(log, restored, restored.truncationPoint())
+                ? 0
+                : restored.truncationPoint())
         .as("truncation point of log=%s at time=%d", log.name, timeMillis)
         .isLessThanOrEqualTo(log.getTruncationPoint(timeMillis));
     assertThat(log.findBoundary(restored.firstSequence())).isEqualTo(restored.firstSequence());
@@ -98,6 +108,15 @@ final class RestoreOracle {
 
   private void checkSnapshot(ModelLog log, SourceLog restored) {
     if (log.snapshotLog != null && restored.truncationPoint() > 0) {
+      if (point.listLogsWithUnusableSnapshots().contains(log.name)) {
+        // Only a truncation before the backup's start can have removed every earlier snapshot.
+        Entry first = log.snapshotLog.getEntry(log.snapshotLog.truncationAtBackupStart);
+        assertThat(log.truncationAtBackupStart).isPositive();
+        assertThat(first.record().timestampMillis())
+            .as("first snapshot of log=%s", log.name)
+            .isGreaterThan(timeMillis);
+        return;
+      }
       SourceLog snapshots = requireNonNull(logsByName.get(log.snapshotLog.name));
       assertThat(snapshots.endSequence()).isGreaterThan(snapshots.truncationPoint());
       Cause state = requireNonNull(log.snapshotLog.getEntry(snapshots.endSequence() - 1).cause());
@@ -113,15 +132,18 @@ final class RestoreOracle {
         || restored.isDeleted()) {
       return;
     }
-    assertThat(point.listConsumers()).hasSize(1);
-    SourceConsumer consumer = point.listConsumers().getFirst();
+    List<SourceConsumer> consumers =
+        point.listConsumers().stream()
+            .filter(consumer -> !consumer.name().startsWith("job-"))
+            .toList();
+    assertThat(consumers).hasSize(1);
+    SourceConsumer consumer = consumers.getFirst();
     // The backup lacks a record that was truncated before it started and has been released since.
     long maxCursor =
         Math.max(
             Math.max(log.getApplicationCursor(timeMillis), log.truncationAtBackupStart),
             log.getTruncationPoint(cluster.consumerRegistrationMillis));
-    if (log.creationSequences.contains(restored.firstSequence())
-        && restored.firstSequence() < restored.endSequence()) {
+    if (startsAtCreation(log, restored, restored.firstSequence())) {
       maxCursor = Math.max(maxCursor, restored.firstSequence());
     }
     assertThat(consumer.cursorsByLogName().get(log.name))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.puffinwal.backup.compact.Compactor.Expiry;
+import io.puffinwal.backup.read.Catalog;
 import io.puffinwal.backup.read.ManifestCache;
 import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.backup.upload.ShardUploader;
@@ -16,6 +17,8 @@ import io.puffinwal.client.LogChange.Kind;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.SlotProgress;
+import io.puffinwal.ownership.internal.io.Chunk;
+import io.puffinwal.ownership.internal.io.Message;
 import io.puffinwal.restore.SourceConsumer;
 import io.puffinwal.restore.SourceLog;
 import java.io.IOException;
@@ -28,6 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -107,11 +111,14 @@ class RestoreTimeTest extends ShardFixture {
     uploadSnapshottedFutureRecords();
 
     assertThat(describeLog(25_000)).isEqualTo("[2,2)");
+    assertThat(planRestore(25_000).listLogsWithUnusableSnapshots()).isEmpty();
+    assertThat(planRestore(19_000).listLogsWithUnusableSnapshots()).containsExactly(LOG_NAME);
   }
 
   @Test
   @ExpectedToFail(
-      value = "A restore omits records that are dated after its time, whenever they were appended",
+      value =
+          "KI-436: a restore omits records that are dated after its time, whenever they were appended",
       withExceptions = AssertionError.class)
   void logWithFutureTimestampsReachesItsSnapshotBeforeTheTruncation() throws Exception {
     uploadSnapshottedFutureRecords();
@@ -124,7 +131,106 @@ class RestoreTimeTest extends ShardFixture {
         10_000,
         createChange(Kind.CREATED, 1, 0, 0, 10_000),
         createPage(1, 0, FUTURE_MILLIS, FUTURE_MILLIS));
+    uploadSnapshot(0, 2, 18_000, 20_000);
     uploadAt(30_000, createChange(Kind.TRUNCATED, 1, 2, 2, 20_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"24900,false", "1000000000,false", "1000000000,true"})
+  void truncationCountsOnlyWithItsSnapshot(long timestampMillis, boolean expiresHistory)
+      throws Exception {
+    uploadTwoSnapshots(timestampMillis, timestampMillis);
+    long timeMillis = expiresHistory ? expireHistory() : 24_000;
+
+    assertThat(describeLog(timeMillis)).endsWith(",2)");
+    assertThat(describeLog(timeMillis, SNAPSHOT_LOG_NAME)).isEqualTo("[0,1)");
+    assertThat(planRestore(timeMillis).listLogsWithUnusableSnapshots()).isEmpty();
+  }
+
+  @Test
+  void truncationIsPostponedIfItsFirstKeptRecordIsUploadedAfterIt() throws Exception {
+    uploadAt(10_000, createChange(Kind.CREATED, 1, 0, 0, 10_000), createPage(1, 0, 1000));
+    uploader.uploadEvents(List.of(createChange(Kind.TRUNCATED, 1, 1, 1, 15_000)));
+    uploadAt(30_000, createPage(1, 1, FUTURE_MILLIS));
+
+    assertThat(describeLog(25_000)).isEqualTo("[0,1)");
+  }
+
+  @Test
+  void truncationToTheEndCountsBeforeALaterAppend() throws Exception {
+    uploadAt(10_000, createChange(Kind.CREATED, 1, 0, 0, 10_000), createPage(1, 0, 1000));
+    uploadAt(16_000, createChange(Kind.TRUNCATED, 1, 1, 1, 15_000));
+    uploadAt(30_000, createPage(1, 1, 28_000));
+
+    assertThat(describeLog(25_000)).isEqualTo("[1,1)");
+  }
+
+  @Test
+  void truncationOfFutureRecordsIsPostponedWithoutASnapshotLog() throws Exception {
+    uploadAt(10_000, createChange(Kind.CREATED, 1, 0, 0, 10_000), createPage(1, 0, 1000, 2000));
+    uploadAt(20_000, createChange(Kind.TRUNCATED, 1, 1, 2, 15_000));
+    uploadAt(30_000, createPage(1, 2, 24_900), createChange(Kind.TRUNCATED, 1, 3, 3, 20_000));
+
+    assertThat(describeLog(24_000)).isEqualTo("[1,2)");
+    assertThat(describeLog(25_000)).isEqualTo("[3,3)");
+  }
+
+  @Test
+  void logIsTruncatedOnlyToItsRestoredSnapshotIfTheNextIsDatedInTheFuture() throws Exception {
+    uploadTwoSnapshots(19_000, FUTURE_MILLIS);
+
+    assertThat(describeLog(24_000)).isEqualTo("[2,4)");
+    assertThat(describeLog(24_000, SNAPSHOT_LOG_NAME)).isEqualTo("[0,1)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-421: retention does not know that a log's snapshot is dated in the future",
+      withExceptions = AssertionError.class)
+  void retentionKeepsTheRecordsAfterTheLastSnapshotOfThePresent() throws Exception {
+    uploadTwoSnapshots(19_000, FUTURE_MILLIS);
+
+    assertThat(describeLog(expireHistory())).isEqualTo("[2,4)");
+  }
+
+  @Test
+  void logWhoseSnapshotPrecedesItsRetainedRecordsIsReported() throws Exception {
+    uploadTwoSnapshots(19_000, FUTURE_MILLIS);
+
+    assertThat(planRestore(expireHistory()).listLogsWithUnusableSnapshots())
+        .containsExactly(LOG_NAME);
+  }
+
+  /** The second snapshot covers the records 2 and 3, and both logs are truncated at 20 s. */
+  private void uploadTwoSnapshots(long recordMillis, long snapshotMillis) throws Exception {
+    uploadAt(10_000, createChange(Kind.CREATED, 1, 0, 0, 10_000), createPage(1, 0, 1000, 2000));
+    uploadSnapshot(0, 2, 11_000, 12_000);
+    uploadAt(19_500, createPage(1, 2, recordMillis, recordMillis));
+    uploadSnapshot(1, 4, snapshotMillis, 20_000);
+    uploadAt(30_000, createChange(Kind.TRUNCATED, 1, 4, 4, 20_000));
+  }
+
+  /** Uploads a snapshot of one record, and the truncation of its predecessors. */
+  private void uploadSnapshot(
+      long sequence, long endSequence, long timestampMillis, long timeMillis) throws Exception {
+    byte[] payload = Chunk.encodeRecord(new Message(endSequence, new byte[1]), 0);
+    uploadAt(
+        timeMillis,
+        new LogChange(
+            Kind.CREATED, SNAPSHOT_LOG_NAME, 1, 0, Math.max(0, sequence - 1), sequence, timeMillis),
+        new LogPage(
+            SNAPSHOT_LOG_NAME, List.of(new LogRecord(sequence, 1, payload, timestampMillis))),
+        new LogChange(Kind.TRUNCATED, SNAPSHOT_LOG_NAME, 1, 0, sequence, sequence + 1, timeMillis));
+  }
+
+  /** Replaces the uploads so far with a base, and returns a time that can be restored. */
+  private long expireHistory() throws Exception {
+    for (int index = 0; index < 2 * LONG_RUN_LENGTH; index++) {
+      uploadAt(40_000 + 10_000L * index);
+    }
+    compactShard(new Expiry(150_000, 0));
+    assertThat(Catalog.listRuns(shard).runs().getFirst().isBase()).isTrue();
+    return 180_000;
   }
 
   /** Release 0.4.0 gave the deletion the timestamp of the log's last record. */
@@ -217,6 +323,22 @@ class RestoreTimeTest extends ShardFixture {
     assertThat(findCursor(58_000, "new")).isOne();
   }
 
+  /** A search of every path through the overlapping registrations would not end. */
+  @Test
+  void consumerWithoutASampleStartsAtWhatALongChainOfEarlierOnesHeld() throws Exception {
+    uploadAt(10_000, createChange(Kind.CREATED, 1, 0, 0, 5000), createPage(1, 0, 1000, 1000, 1000));
+    uploadAt(20_000, createChange(Kind.TRUNCATED, 1, 1, 3, 11_000));
+    for (int index = 0; index < 200; index++) {
+      consumers =
+          IntStream.rangeClosed(Math.max(0, index - 4), index)
+              .mapToObj(id -> createConsumer(id, "job-" + id, false))
+              .toList();
+      uploadAt(30_000 + 10_000L * index, createChange(Kind.TRUNCATED, 1, 3, 3, 25_000));
+    }
+
+    assertThat(findCursor(nowMillis - 2000, "job-199")).isOne();
+  }
+
   @Test
   @ExpectedToFail(
       value = "KI-420: the watermark assumes a clock error of at most 1.6 s",
@@ -272,7 +394,15 @@ class RestoreTimeTest extends ShardFixture {
   }
 
   private String describeLog(long timeMillis) throws IOException {
-    SourceLog log = planRestore(timeMillis).listLogs().getFirst();
+    return describeLog(timeMillis, LOG_NAME);
+  }
+
+  private String describeLog(long timeMillis, String logName) throws IOException {
+    SourceLog log =
+        planRestore(timeMillis).listLogs().stream()
+            .filter(planned -> planned.name().equals(logName))
+            .findFirst()
+            .orElseThrow();
     return "[%d,%d)".formatted(log.firstSequence(), log.endSequence());
   }
 

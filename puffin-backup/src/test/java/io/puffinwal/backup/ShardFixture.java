@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,14 @@ abstract class ShardFixture implements SourceCluster {
   static final int SHORT_RUN_LENGTH = 4;
   static final int LONG_RUN_LENGTH = 8;
   private static final int SLOT = EventConsumer.computeSlot(LOG_NAME);
+
+  /** A snapshot log of {@link #LOG_NAME} in the same shard. */
+  static final String SNAPSHOT_LOG_NAME =
+      IntStream.range(0, 10_000)
+          .mapToObj(index -> "_snapshots/group-" + index + "/" + LOG_NAME)
+          .filter(name -> EventConsumer.computeSlot(name) == SLOT)
+          .findFirst()
+          .orElseThrow();
 
   final MemoryStore store = new MemoryStore();
   final Timeline timeline =

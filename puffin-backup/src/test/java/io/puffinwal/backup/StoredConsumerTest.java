@@ -4,12 +4,21 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.backup.compact.Compactor;
+import io.puffinwal.backup.format.LogTail;
+import io.puffinwal.backup.format.LogVersion;
+import io.puffinwal.backup.format.RecordFingerprint;
+import io.puffinwal.backup.format.RunId;
+import io.puffinwal.backup.format.RunWriter;
+import io.puffinwal.backup.format.StoredConsumer;
+import io.puffinwal.backup.format.StoredRecord;
+import io.puffinwal.backup.format.UploadHasher;
+import io.puffinwal.backup.format.UploadSummary;
 import io.puffinwal.backup.read.ManifestCache;
 import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.client.ConsumerDescription;
-import io.puffinwal.client.EventConsumer;
 import io.puffinwal.client.LogChange;
 import io.puffinwal.client.LogPage;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.SlotProgress;
 import io.puffinwal.restore.SourceConsumer;
 import java.io.IOException;
@@ -18,22 +27,15 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A consumer's registration through uploads, retention and the plan of a restore. */
 class StoredConsumerTest extends ShardFixture {
   private static final int UPLOAD_COUNT = 2 * LONG_RUN_LENGTH;
-
-  private final String snapshotLog =
-      IntStream.range(0, 10_000)
-          .mapToObj(index -> "_snapshots/group-" + index + "/" + LOG_NAME)
-          .filter(name -> EventConsumer.computeSlot(name) == shard.index())
-          .findFirst()
-          .orElseThrow();
 
   private List<ConsumerDescription> registrations = List.of();
 
@@ -83,16 +85,67 @@ class StoredConsumerTest extends ShardFixture {
       uploader.uploadEvents(
           List.of(
               new LogChange(
-                  LogChange.Kind.CREATED, snapshotLog, 1, 0, sequence, sequence, timeMillis),
-              new LogPage(snapshotLog, List.of(createRecord(sequence))),
+                  LogChange.Kind.CREATED, SNAPSHOT_LOG_NAME, 1, 0, sequence, sequence, timeMillis),
+              new LogPage(SNAPSHOT_LOG_NAME, List.of(createRecord(sequence))),
               new SlotProgress(shard.index(), timeMillis + 5000)));
     }
 
     assertThat(planRestore(UPLOAD_COUNT - 1).listLogs().getFirst().firstSequence())
         .isEqualTo(includesInternalLogs ? 0 : UPLOAD_COUNT - 1);
     compactShard(new Compactor.Expiry(getTimestampMillis(LONG_RUN_LENGTH), 0));
-    assertThat(Backup.open(store).findFirstSequence(snapshotLog))
+    assertThat(Backup.open(store).findFirstSequence(SNAPSHOT_LOG_NAME))
         .isEqualTo(includesInternalLogs ? 0 : LONG_RUN_LENGTH - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false,false", "2,false,true", "2,true,true"})
+  void infersInternalLogsOnlyFromACursorThatNoDeletionHasSet(
+      long cursor, boolean expiresHistory, boolean expectsInternalLogs) throws Exception {
+    assertThat(restoreAfterDeletion(cursor, expiresHistory).includesInternalLogs())
+        .isEqualTo(expectsInternalLogs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-422: retention removes the deletion that has set the cursor",
+      withExceptions = AssertionError.class)
+  void infersNoInternalLogsFromTheCursorOfAnExpiredDeletion() throws Exception {
+    assertThat(restoreAfterDeletion(1, /* expiresHistory= */ true).includesInternalLogs())
+        .isFalse();
+  }
+
+  /** Release 0.4.0 stored no flag, and gave every consumer of the prefix a cursor at a deletion. */
+  private SourceConsumer restoreAfterDeletion(long cursor, boolean expiresHistory)
+      throws Exception {
+    registrations = List.of(new ConsumerDescription(7, "feed", "", "", false));
+    var hasher = new UploadHasher();
+    List<LogVersion> versions =
+        List.of(
+            new LogVersion(0, 0, false, 1, 0, 0, 0, Map.of()),
+            new LogVersion(0, 1000, true, 1, 0, 0, 1, Map.of(7L, 1L)),
+            new LogVersion(0, 2000, false, 2, 0, 0, 1, Map.of(7L, cursor)));
+    versions.forEach(version -> hasher.addVersion(SNAPSHOT_LOG_NAME, version));
+    try (var writer = new RunWriter(shard, new RunId(0, 0), Integer.MAX_VALUE, 0)) {
+      for (LogRecord record : createRecords(0, 2)) {
+        hasher.addRecord(SNAPSHOT_LOG_NAME, new StoredRecord(0, record));
+        writer.addRecord(new StoredRecord(0, record));
+      }
+      writer.finishLog(
+          SNAPSHOT_LOG_NAME,
+          new LogTail(versions.getLast(), RecordFingerprint.computeFingerprint(createRecord(1))),
+          versions);
+      String previousHash = UploadSummary.createInitial(shard).hash();
+      List<StoredConsumer> consumers = List.of(new StoredConsumer(registrations.getFirst(), 0));
+      writer.publishRun(
+          previousHash,
+          List.of(
+              hasher.finishUpload(previousHash, new UploadSummary(5000, 0, 2, 0, consumers, ""))));
+    }
+    uploadRecords(uploader, 0, UPLOAD_COUNT);
+    if (expiresHistory) {
+      compactShard(new Compactor.Expiry(getTimestampMillis(LONG_RUN_LENGTH), 0));
+    }
+    return planRestore(UPLOAD_COUNT - 1).listConsumers().getFirst();
   }
 
   @Test

@@ -105,11 +105,12 @@ final class RunMerger {
         if (id.isBase()) {
           long deletedSequence = findDeletedSequence(versions, uploads.getLast().watermarkMillis());
           versions = removeExpiredVersions(versions, uploads.getLast().watermarkMillis());
-          startSequence =
-              Math.max(
-                  deletedSequence,
-                  findNeededSequence(
-                      log.getKey(), versions.getFirst(), uploads.getLast().consumers()));
+          LogVersion version = versions.getFirst();
+          long neededSequence =
+              mayPostponeTruncation(log.getKey(), version, uploads.getLast().watermarkMillis())
+                  ? 0
+                  : findNeededSequence(log.getKey(), version, uploads.getLast().consumers());
+          startSequence = Math.max(deletedSequence, neededSequence);
         }
         for (RunScanner input : inputs) {
           copyRecords(input, log.getKey(), startSequence, writer);
@@ -148,6 +149,39 @@ final class RunMerger {
         .mapToLong(LogVersion::truncationPoint)
         .max()
         .orElse(0);
+  }
+
+  /**
+   * Returns true if a restore to {@code timeMillis} may need the records that {@code version} has
+   * truncated, because it omits one of the two records around the truncation point.
+   */
+  private boolean mayPostponeTruncation(String logName, LogVersion version, long timeMillis)
+      throws IOException {
+    long point = version.truncationPoint();
+    // Another log may have been truncated to its end, and appended to later.
+    boolean isSnapshotLog = logName.startsWith(view.getShard().timeline().snapshotPrefix());
+    for (Manifest manifest : manifests) {
+      LogIndex log = manifest.findLog(logName);
+      if (log == null) {
+        continue;
+      }
+      // Timestamps can descend within a block at a deletion.
+      boolean hasDeletion = log.versions().stream().anyMatch(LogVersion::isDeleted);
+      for (Block block : log.blocks()) {
+        if (block.startSequence() <= point
+            && block.endSequence() >= point
+            && (hasDeletion || block.lastTimestampMillis() > timeMillis)
+            && manifest.readBlock(block).stream()
+                .filter(stored -> stored.record().sequence() >= point - 1)
+                .filter(stored -> stored.record().sequence() <= point)
+                .filter(stored -> stored.record().timestampMillis() > timeMillis)
+                .anyMatch(
+                    stored -> isSnapshotLog || stored.uploadNumber() <= version.uploadNumber())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the first record that {@code version} has not truncated, or that a consumer holds. */

@@ -89,6 +89,17 @@ public record Manifest(
     return index < logs.size() && logs.get(index).name().equals(name) ? logs.get(index) : null;
   }
 
+  /** Reads the log's record at {@code sequence}, or returns null if the run does not have it. */
+  public @Nullable StoredRecord readRecord(String logName, long sequence) throws IOException {
+    LogIndex log = findLog(logName);
+    for (Block block : log == null ? List.<Block>of() : log.blocks()) {
+      if (block.startSequence() <= sequence && sequence < block.endSequence()) {
+        return readBlock(block).get((int) (sequence - block.startSequence()));
+      }
+    }
+    return null;
+  }
+
   /** Reads one block with one request. */
   public List<StoredRecord> readBlock(Block block) throws IOException {
     String key = getPartKey(block.partIndex());

@@ -188,8 +188,14 @@ public final class ShardView {
    */
   public @Nullable LogVersion findVersion(String logName, long timeMillis, long lastUploadNumber)
       throws IOException {
-    Predicate<LogVersion> isLater =
-        version -> version.timeMillis() > timeMillis || version.uploadNumber() > lastUploadNumber;
+    return findVersionBefore(
+        logName,
+        version -> version.timeMillis() > timeMillis || version.uploadNumber() > lastUploadNumber);
+  }
+
+  /** Returns the log's last version that fails {@code isLater}, which all later ones must meet. */
+  public @Nullable LogVersion findVersionBefore(String logName, Predicate<LogVersion> isLater)
+      throws IOException {
     int runIndex = findFirstRun(logName, tail -> isLater.test(tail.version()));
     if (runIndex < runs.size()) {
       for (LogVersion version : getLog(runIndex, logName).versions().reversed()) {
@@ -200,6 +206,27 @@ public final class ShardView {
     }
     LogTail tail = findTailBefore(runIndex, logName);
     return tail == null ? null : tail.version();
+  }
+
+  /** Returns the first version with {@code truncationPoint}, which the log must have reached. */
+  public LogVersion findTruncation(String logName, long truncationPoint) throws IOException {
+    Predicate<LogVersion> isTruncated = version -> version.truncationPoint() >= truncationPoint;
+    int runIndex = findFirstRun(logName, tail -> isTruncated.test(tail.version()));
+    return getLog(runIndex, logName).versions().stream()
+        .filter(isTruncated)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the record at {@code sequence}, which the shard must have. */
+  public StoredRecord readRecord(String logName, long sequence) throws IOException {
+    Manifest manifest = getManifest(findRunWithSequence(logName, sequence));
+    StoredRecord record = manifest.readRecord(logName, sequence);
+    if (record == null) {
+      throw new DamagedObjectException(
+          manifest.getKey(), "lacks a record: log=%s sequence=%d".formatted(logName, sequence));
+    }
+    return record;
   }
 
   /**

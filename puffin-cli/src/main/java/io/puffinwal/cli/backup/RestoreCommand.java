@@ -77,6 +77,11 @@ final class RestoreCommand implements Callable<Integer> {
             "The backup has dated a change far after its upload, as 0.4.0 did after a clock jump. The restored log may lack a truncation, a deletion or a new creation: log=%s%n",
             logName);
       }
+      for (String logName : point.listLogsWithUnusableSnapshots()) {
+        System.err.printf(
+            "warning: the restored range of a log does not contain its owner group's snapshot, because records are dated after the restored time. The group will refuse the log. Try another --until: log=%s%n",
+            logName);
+      }
       confirmationOptions.confirmChange(
           () -> "This restores %s into %s.".formatted(plan, clientOptions.getEndpoints()));
       System.err.printf(
