@@ -14,6 +14,8 @@ import java.util.List;
  * @param failedLinks see {@link DeclareLoad#unreachableNodeIds}; one for each node
  * @param incompleteLogName a log that the caller may read and of which a voter lacks records, or
  *     empty
+ * @param silentNodeIds the nodes that this node reaches neither directly nor through a forwarder,
+ *     while a join of a partition without a quorum waits for one of them; otherwise empty
  */
 public record NodeCheck(
     @Field(1) String machineId,
@@ -25,7 +27,8 @@ public record NodeCheck(
     @Field(7) List<String> keptCopyPaths,
     @Field(10) List<ClientGroup> clients,
     @Field(11) List<FailedLink> failedLinks,
-    @Field(75) String incompleteLogName)
+    @Field(75) String incompleteLogName,
+    @Field(76) List<String> silentNodeIds)
     implements Message {
 
   /** A writer on {@code writerHost} has an open segment on a node that it cannot reach. */

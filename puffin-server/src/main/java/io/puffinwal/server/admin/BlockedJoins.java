@@ -1,11 +1,12 @@
 package io.puffinwal.server.admin;
 
 import io.puffinwal.protocol.cluster.Membership;
-import io.puffinwal.protocol.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Finds the partitions that no node can join (R21, R22), and says what an operator can do. */
@@ -13,10 +14,12 @@ final class BlockedJoins {
 
   private final ClusterPoll poll;
   private final UnavailableSources unavailable;
+  private final JoinerReports joiners;
 
   BlockedJoins(ClusterPoll poll) {
     this.poll = poll;
     unavailable = UnavailableSources.fromPoll(poll);
+    joiners = new JoinerReports(poll);
   }
 
   List<HealthCause> listCauses() {
@@ -29,19 +32,47 @@ final class BlockedJoins {
     if (!lost.isEmpty()) {
       causes.add(new HealthCause(HealthCause.Kind.STATE_LOST, describeLoss(lost)));
     }
-    List<Integer> waiting =
+    List<Integer> joinable =
         selectPartitions(
-                membership ->
-                    membership.countVoters() < membership.members().size()
-                        && !membership.hasConflict()
-                        && !membership.isStateLost())
-            .stream()
-            .filter(partition -> !listUncoveredNodes(partition).isEmpty())
-            .toList();
+            membership ->
+                membership.countVoters() < membership.members().size()
+                    && !membership.hasConflict()
+                    && !membership.isStateLost());
+    List<Integer> waiting =
+        joinable.stream().filter(partition -> !listUncoveredNodes(partition).isEmpty()).toList();
     if (!waiting.isEmpty()) {
       causes.add(new HealthCause(HealthCause.Kind.SOURCE_MISSING, describeWait(waiting)));
     }
+    List<Integer> disconnected =
+        joinable.stream()
+            .filter(partition -> !waiting.contains(partition))
+            .filter(partition -> !joiners.listAwaitedNodes(partition, poll.state()).isEmpty())
+            .toList();
+    if (!disconnected.isEmpty()) {
+      causes.add(
+          new HealthCause(HealthCause.Kind.SOURCE_MISSING, describeDisconnection(disconnected)));
+    }
     return causes;
+  }
+
+  /** Describes the waits for nodes that {@link JoinerReports#selectMissingNodeIds} omits. */
+  private String describeDisconnection(List<Integer> partitions) {
+    return "Joins of %s on %s are waiting for answers from %s. Restore the connections between these nodes."
+        .formatted(
+            HealthEvaluator.describePartitions(partitions),
+            formatNodeIds(partitions, partition -> joiners.listJoinerIds(getMembership(partition))),
+            formatNodeIds(
+                partitions, partition -> joiners.listAwaitedNodes(partition, poll.state())));
+  }
+
+  private static String formatNodeIds(
+      List<Integer> partitions, Function<Integer, List<String>> listNodeIds) {
+    return partitions.stream()
+        .map(listNodeIds)
+        .flatMap(List::stream)
+        .distinct()
+        .sorted()
+        .collect(Collectors.joining(", "));
   }
 
   private String describeConflict(List<Integer> partitions) {
@@ -83,17 +114,26 @@ final class BlockedJoins {
         "Joins of %s are waiting for the state on %s, which may hold the only copy of acknowledged records or of the latest membership."
             .formatted(
                 HealthEvaluator.describePartitions(partitions), String.join(", ", unavailableIds));
-    List<String> missingIds = unavailableIds.stream().filter(poll.failures()::containsKey).toList();
+    List<String> missingIds =
+        unavailableIds.stream().filter(unavailable.missingNodeIds()::contains).toList();
     if (!missingIds.isEmpty()) {
       description += " Start or reconnect %s.".formatted(String.join(", ", missingIds));
     }
+    List<String> runningIds = missingIds.stream().filter(poll.reports()::containsKey).toList();
+    if (!runningIds.isEmpty()) {
+      description +=
+          " This command reaches %s, but a joining node does not."
+              .formatted(String.join(", ", runningIds));
+    }
     List<String> unreadableIds =
-        unavailableIds.stream().filter(poll.reports()::containsKey).toList();
+        unavailableIds.stream().filter(nodeId -> !missingIds.contains(nodeId)).toList();
     if (!unreadableIds.isEmpty()) {
       description +=
           " Fix the read errors on the disk of %s.".formatted(String.join(", ", unreadableIds));
     }
-    if (!hasReachableMajority() || TrustPlan.fromPoll(poll, survivorIds).partitionCount() == 0) {
+    // Without a majority of zones, giving up a node's state resumes nothing.
+    if (!joiners.hasMajorityWithout(unavailable.missingNodeIds())
+        || TrustPlan.fromPoll(poll, survivorIds).partitionCount() == 0) {
       return description;
     }
     return description
@@ -109,16 +149,6 @@ final class BlockedJoins {
         .filter(partition -> filter.test(poll.state().getMembership(partition)))
         .boxed()
         .toList();
-  }
-
-  /** Without a majority of zones, giving up a node's state resumes nothing. */
-  private boolean hasReachableMajority() {
-    return poll.state().nodes().values().stream()
-            .filter(node -> poll.reports().containsKey(node.id()))
-            .map(NodeInfo::zone)
-            .distinct()
-            .count()
-        > poll.state().zones().size() / 2;
   }
 
   private List<String> listUncoveredNodes(

@@ -169,7 +169,7 @@ final class DiskTrust {
     boolean isMissing = request.missingNodeIds().contains(node.id());
     if (isTrusted && isMissing) {
       throw new ClusterOperationException(
-          "Node %s did not answer, so its disk cannot be trusted; nothing was changed. Start it, or omit it."
+          "Node %s did not answer this command or a joining node, so its disk cannot be trusted; nothing was changed. Start or reconnect it, or omit it."
               .formatted(node.id()));
     }
     if ((isTrusted || isMissing) && node.incarnation() > request.previewVersion()) {

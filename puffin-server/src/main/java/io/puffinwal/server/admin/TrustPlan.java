@@ -47,6 +47,7 @@ public record TrustPlan(
             true);
     SortedSet<String> abandonedNodeIds = new TreeSet<>();
     SortedSet<String> reinstatedNodeIds = new TreeSet<>();
+    JoinerReports joiners = new JoinerReports(poll);
     int partitionCount = 0;
     int remainingCount = 0;
     boolean restartsAllNodes = false;
@@ -56,7 +57,9 @@ public record TrustPlan(
       Membership after = trusted.getMembership(partition);
       boolean wasBlocked = !unavailable.listUncoveredNodes(partition, poll.state()).isEmpty();
       boolean isBlocked =
-          after.hasConflict() || !unavailable.listUncoveredNodes(partition, trusted).isEmpty();
+          after.hasConflict()
+              || !unavailable.listUncoveredNodes(partition, trusted).isEmpty()
+              || !joiners.listAwaitedNodes(partition, trusted).isEmpty();
       partitionCount += !after.equals(before) || (wasBlocked && !isBlocked) ? 1 : 0;
       restartsAllNodes |= DiskTrust.affectsAllNodes(before, after);
       remainingCount += isBlocked ? 1 : 0;

@@ -20,7 +20,7 @@ record UnavailableSources(Set<String> missingNodeIds, Set<UnreadableSource> unre
                 check
                     .unreadablePartitions()
                     .forEach(partition -> sources.add(new UnreadableSource(nodeId, partition))));
-    return new UnavailableSources(poll.failures().keySet(), sources);
+    return new UnavailableSources(new JoinerReports(poll).selectMissingNodeIds(), sources);
   }
 
   static UnavailableSources fromRequest(TrustDisks request) {

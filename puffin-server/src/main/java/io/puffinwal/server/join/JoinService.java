@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,7 @@ public final class JoinService {
   private final Supplier<Set<Integer>> loadedPartitions;
   private final SourceAvailability availability;
   private final ZoneWitnesses witnesses;
+  private final SilentNodeTracker silentNodes;
   private final AsyncSemaphore copyingSlots;
   private final Duration sourceTimeout;
   private final BooleanSupplier isWarmingUp;
@@ -144,6 +146,7 @@ public final class JoinService {
     this.isWarmingUp = isWarmingUp;
     this.sourceTimeout = sourceTimeout;
     availability = new SourceAvailability(context, sourceTimeout);
+    silentNodes = new SilentNodeTracker(context, availability, this::streamPendingJoins);
     scanner = new PartitionScanner(context.loop(), this::scanPartition, this::finishScan);
     witnesses =
         new ZoneWitnesses(
@@ -157,6 +160,18 @@ public final class JoinService {
     DeletedLogRepair.startRepairs(context, availability, sourceTimeout);
     context.cluster().addListener(_ -> handleChanges(context.cluster().getChangedPartitions()));
     scanner.addPartitions(context.table().selectAllPartitions());
+  }
+
+  /** Returns the nodes that this node cannot reach while a join waits for one of them. */
+  public List<String> listSilentNodeIds() {
+    return silentNodes.listSilentNodeIds();
+  }
+
+  private Stream<Membership> streamPendingJoins() {
+    return pendingPartitions.stream()
+        .mapToObj(context.table()::getPartition)
+        .filter(this::canJoin)
+        .map(Partition::getMembership);
   }
 
   /**
@@ -230,6 +245,7 @@ public final class JoinService {
       return;
     }
     scheduleStarts();
+    silentNodes.scheduleSample();
     if (!isRetryScheduled) {
       isRetryScheduled = true;
       context

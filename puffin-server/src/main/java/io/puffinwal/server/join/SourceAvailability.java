@@ -77,7 +77,7 @@ final class SourceAvailability {
     return isResponsive(nodeId) && !isDown(nodeId);
   }
 
-  private boolean isResponsive(String nodeId) {
+  boolean isResponsive(String nodeId) {
     return nodeId.equals(context.table().getNodeId()) || router.isReachable(nodeId);
   }
 }

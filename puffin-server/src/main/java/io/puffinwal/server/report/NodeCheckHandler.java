@@ -30,7 +30,8 @@ public record NodeCheckHandler(
     String machineId,
     Supplier<SecurityFindings> securityFindings,
     Supplier<List<ClientGroup>> clients,
-    Supplier<List<NodeCheck.FailedLink>> failedLinks)
+    Supplier<List<NodeCheck.FailedLink>> failedLinks,
+    Supplier<List<String>> silentNodeIds)
     implements RequestHandler {
   @Override
   public void handleRequest(Session session, long requestId, Message request) {
@@ -60,7 +61,8 @@ public record NodeCheckHandler(
         keptCopies.listPaths(),
         clients.get(),
         failedLinks.get(),
-        findIncompleteLogName(session));
+        findIncompleteLogName(session),
+        silentNodeIds.get());
   }
 
   /** Once repair has copied all that it can, such a log is one that no node can complete. */

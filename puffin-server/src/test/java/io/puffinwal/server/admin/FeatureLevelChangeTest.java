@@ -93,6 +93,7 @@ final class FeatureLevelChangeTest {
         List.of(),
         clients,
         List.of(),
-        "");
+        "",
+        List.of());
   }
 }

@@ -156,6 +156,86 @@ class ZoneWitnessScenarioTest extends Scenario {
     assertHealthAwaits(spares);
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void trustDisksEndsTheWaitBesideAZoneThatOnlyTheOperatorReaches() {
+    startClusterWithRecords(2);
+    SimulatedNode spare = getSpare(ZONE_A);
+    List<SimulatedNode> isolatedNodes = cluster.listZoneNodes(getVoter(ZONE_C));
+    spare.losePower();
+    isolateFromPeers(isolatedNodes);
+    runMillis(15_000);
+    restartClusterWithout(List.of(spare));
+    List<SimulatedNode> awaitedNodes = new ArrayList<>(isolatedNodes);
+    awaitedNodes.add(spare);
+    assertHealthAwaits(awaitedNodes);
+
+    TrustPlan plan = trustDisks(getVoter(ZONE_A), getVoter(ZONE_B));
+
+    assertThat(plan.partitionCount()).isOne();
+    assertThat(plan.remainingPartitionCount()).isZero();
+    commitRecords(writer, RECORD_COUNT);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void trustDisksEndsTheWaitForSparesThatOnlyTheOperatorReaches() {
+    startClusterWithRecords(2);
+    List<SimulatedNode> spares = List.of(getSpare(ZONE_A), getSpare(ZONE_B));
+    spares.forEach(spare -> isolateFromPeers(List.of(spare)));
+    restartClusterWithout(List.of());
+    assertHealthAwaits(spares);
+    assertThat(cluster.getOperator().findHealthProblem())
+        .contains("but a joining node does not")
+        .doesNotContain("read errors");
+    assertThat(trustDisks(getVoter(ZONE_C)).remainingPartitionCount()).isOne();
+
+    TrustPlan plan = trustDisks(getVoter(ZONE_A), getVoter(ZONE_B), getVoter(ZONE_C));
+
+    assertThat(plan.remainingPartitionCount()).isZero();
+    assertThat(plan.abandonedNodeIds()).containsExactly(spares.getFirst().getId());
+    commitRecords(writer, RECORD_COUNT);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void trustDisksGivesUpNoNodeIfNoJoinerReachesAMajorityOfZones() {
+    startClusterWithRecords(1);
+    cluster.listNodes().forEach(node -> isolateFromPeers(List.of(node)));
+    restartClusterWithout(List.of());
+
+    TrustPlan plan = trustDisks(getVoter(ZONE_A), getVoter(ZONE_B));
+
+    assertThat(plan.abandonedNodeIds()).isEmpty();
+    assertThat(plan.partitionCount()).isZero();
+    assertThat(plan.remainingPartitionCount()).isOne();
+    assertThat(cluster.getOperator().findHealthProblem())
+        .contains("SOURCE_MISSING", "Restore the connections")
+        .doesNotContain("trust-disks");
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void isolatedJoinerDoesNotMakeTheVotersOfAQuorumMissing() {
+    startClusterWithRecords(1);
+    isolateFromPeers(List.of(getVoter(ZONE_C)));
+    runMillis(15_000);
+    getVoter(ZONE_C).losePower();
+    getVoter(ZONE_C).start();
+    runMillis(15_000);
+
+    assertThat(cluster.getOperator().findHealthProblem())
+        .contains("ZONE_VACANT")
+        .doesNotContain("SOURCE_MISSING");
+  }
+
+  /** Clients, the operator and the metadata store still reach {@code nodes}. */
+  private void isolateFromPeers(List<SimulatedNode> nodes) {
+    List<Host> allHosts = cluster.listNodes().stream().map(SimulatedNode::getHost).toList();
+    List<Host> isolatedHosts = nodes.stream().map(SimulatedNode::getHost).toList();
+    network.addPartition(
+        (first, second) ->
+            allHosts.contains(first)
+                && allHosts.contains(second)
+                && isolatedHosts.contains(first) != isolatedHosts.contains(second));
+  }
+
   private void startClusterWithRecords(int nodesPerZone) {
     startCluster(nodesPerZone);
     writer = openWriter();

@@ -72,7 +72,8 @@ class AdminClientTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                ""));
+                "",
+                List.of()));
 
     assertThat(HealthEvaluator.evaluate(poll).causes())
         .extracting(HealthCause::kind)
@@ -95,7 +96,8 @@ class AdminClientTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                ""));
+                "",
+                List.of()));
     poll.checks()
         .put(
             "b1",
@@ -109,7 +111,8 @@ class AdminClientTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                ""));
+                "",
+                List.of()));
     poll.checks()
         .put(
             "c0",
@@ -123,7 +126,8 @@ class AdminClientTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                ""));
+                "",
+                List.of()));
     poll.checks()
         .put(
             "c1",
@@ -137,7 +141,8 @@ class AdminClientTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                ""));
+                "",
+                List.of()));
 
     HealthReport report = HealthEvaluator.evaluate(poll);
 
