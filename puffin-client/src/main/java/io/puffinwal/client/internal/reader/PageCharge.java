@@ -65,6 +65,10 @@ final class PageCharge {
     turnEnd = newTurnEnd;
   }
 
+  int getChargedBytes() {
+    return chargedBytes;
+  }
+
   boolean hasSlot() {
     return slot != null;
   }

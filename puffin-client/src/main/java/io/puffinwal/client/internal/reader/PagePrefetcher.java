@@ -27,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  * queue has a thread. A blocked callback therefore holds no slot, and one such page at most.
  *
  * <p>An iterator keeps its page while it applies the records, for any length of time. One that
- * cannot be charged therefore reads small pages, and needs a slot only for a larger record or
- * batch.
+ * cannot be charged therefore receives its page in small slices, and reads in a slot only after a
+ * larger record or batch. The rest of the page stays here until the {@link UnchargedPageCache}
+ * evicts it. Such a page is no larger than what the iterator has received since its last eviction,
+ * which bounds the bytes that are read twice.
  */
 final class PagePrefetcher {
   private static final int MIN_PAGE_COUNT = 4;
@@ -78,6 +80,12 @@ final class PagePrefetcher {
 
   /** Whether the next record or batch is read in a reserve slot, because the last one needed it. */
   private boolean needsSlot;
+
+  /** The bytes that an iterator has received since its last eviction. */
+  private long receivedBytes;
+
+  /** Exceeds {@link #SMALL_PAGE_BYTES} only if that slice was a single record or batch. */
+  private long lastSliceBytes;
 
   /**
    * A node bounds the disk requests of one read, so it returns fewer records if they are scattered.
@@ -157,8 +165,52 @@ final class PagePrefetcher {
     Page page = pages.remove(0);
     // A page that was promoted while it waited would keep them alive in the next young collection.
     page.records = null;
-    stream.addRecords(records, page.charge);
+    int chargedBytes = page.charge.getChargedBytes();
+    receivedBytes += chargedBytes;
+    boolean isSliced = stream.getDeliveryMode() == DeliveryMode.ITERATOR && chargedBytes == 0;
+    stream.addRecords(isSliced ? takeSlice(page, records) : records, page.charge);
     return true;
+  }
+
+  /**
+   * Returns the first batches of {@code records}, and makes the others the next page. An incomplete
+   * batch at the end belongs to the last slice.
+   */
+  private List<LogRecord> takeSlice(Page page, List<LogRecord> records) {
+    service.getUnchargedPages().removePage(this);
+    int sliceCount = 0;
+    long byteCount = 0;
+    boolean hasRemainder = false;
+    for (int index = 0; index < records.size() && !hasRemainder; index++) {
+      byteCount += getSizeBytes(records.get(index));
+      if (records.get(index).endsBatch()) {
+        hasRemainder = sliceCount > 0 && byteCount > SMALL_PAGE_BYTES;
+        if (!hasRemainder) {
+          sliceCount = index + 1;
+          lastSliceBytes = byteCount;
+        }
+      }
+    }
+    receivedBytes += hasRemainder ? lastSliceBytes : byteCount;
+    if (hasRemainder) {
+      Page remainder = new Page(page.segment, page.start + sliceCount, page.end);
+      remainder.operation = page.operation;
+      remainder.records = records.subList(sliceCount, records.size());
+      pages.add(0, remainder);
+      service.getUnchargedPages().addPage(this);
+    }
+    // A view would keep the whole page reachable from the iterator.
+    return List.copyOf(hasRemainder ? records.subList(0, sliceCount) : records);
+  }
+
+  private static int getSizeBytes(LogRecord record) {
+    return RecordBatch.RECORD_HEADER_BYTES + record.payload().length;
+  }
+
+  /** The iterator's next request reads the records again. */
+  void evictUnchargedPage() {
+    receivedBytes = 0;
+    reset();
   }
 
   /** Drops all pages. */
@@ -167,6 +219,9 @@ final class PagePrefetcher {
   }
 
   private void dropPages(int firstIndex) {
+    if (firstIndex == 0) {
+      service.getUnchargedPages().removePage(this);
+    }
     List<Page> dropped = List.copyOf(pages.subList(firstIndex, pages.size()));
     pages.subList(firstIndex, pages.size()).clear();
     for (Page page : dropped) {
@@ -193,7 +248,7 @@ final class PagePrefetcher {
       requestSlot(page);
     } else if (!hasDroppedPage || page.charge.tryCharge(estimatePageBytes())) {
       createFetcher(page, page.end, pageBytes).startRead();
-    } else if (!needsSlot && permitsSmallPage(recordBytes)) {
+    } else if (!needsSlot && permitsSmallPage(Math.max(recordBytes, lastSliceBytes))) {
       createFetcher(page, page.end, getUnchargedPageBytes()).startRead();
     } else {
       requestSlot(page);
@@ -205,7 +260,9 @@ final class PagePrefetcher {
   }
 
   private int getUnchargedPageBytes() {
-    return permitsSmallPage(0) ? Math.min(pageBytes, SMALL_PAGE_BYTES) : pageBytes;
+    return permitsSmallPage(0)
+        ? (int) Math.min(pageBytes, Math.max(SMALL_PAGE_BYTES, receivedBytes))
+        : pageBytes;
   }
 
   private void requestSlot(Page page) {
@@ -271,7 +328,7 @@ final class PagePrefetcher {
     } else if (stream.isDeferred()
         && !page.charge.tryCharge(batch.getSizeBytes())
         && !stream.hasBatchSlot()
-        && !permitsSmallPage(batch.getSizeBytes())) {
+        && !permitsSmallPage(batch.getSizeBytes() / (hasDroppedPage ? batch.count() : 1))) {
       hasDroppedPage = true;
       // A node returns one record even if that exceeds the limit of a small page.
       needsSlot |= page.maxBytes <= SMALL_PAGE_BYTES;
@@ -286,7 +343,7 @@ final class PagePrefetcher {
   private void handleRecords(Page page, List<LogRecord> records) {
     long byteCount = 0;
     for (LogRecord record : records) {
-      byteCount += RecordBatch.RECORD_HEADER_BYTES + record.payload().length;
+      byteCount += getSizeBytes(record);
     }
     recordBytes = byteCount / records.size();
     page.records = records;

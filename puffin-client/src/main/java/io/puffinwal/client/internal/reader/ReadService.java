@@ -68,6 +68,7 @@ public final class ReadService {
 
   private final ClusterView cluster;
   private final Map<DeliveryMode, OperationQueue> reserveSlots = new EnumMap<>(DeliveryMode.class);
+  private final UnchargedPageCache unchargedPages = new UnchargedPageCache();
   private final AsyncSemaphore queryPermits;
   private final OperationQueue callQueries;
   private final OperationQueue streamQueries;
@@ -451,6 +452,10 @@ public final class ReadService {
    */
   OperationQueue getReserveSlots(DeliveryMode mode) {
     return Objects.requireNonNull(reserveSlots.get(mode));
+  }
+
+  UnchargedPageCache getUnchargedPages() {
+    return unchargedPages;
   }
 
   Semaphore getReadAheadBytes() {
