@@ -32,6 +32,7 @@ A consumer's pushed parts are not charged here, because its buffer reserves a wh
 Keeping the charge until the page is consumed, as the tester proposed, is not enough. One thread that merges 300 iterators holds the whole budget, and then needs one more page.
 Holding a slot until the page is consumed stops all others in the same way. An iterator without a charge therefore reads pages of 16 KiB, which it may hold for free.
 A larger record or batch uses a slot until the iterating thread has received it. What remains is 16 KiB, or the batch that the application is applying, per iterator.
+The fixed size of those pages [was too slow](bug-idle-iterators-slow-other-iterators.md), and they now grow.
 
 ## Cost
 
