@@ -15,3 +15,4 @@ A takeover's check also ignored the size of its tail, which on a node below 128 
 
 **Script.** It passes with a restart and with a pause, but the tails of those runs had only 1 and 6 MiB. An adapted copy appended 300 MiB/s, which left 52 MiB of tails, and restarted both full nodes.
 The partition kept a quorum, and health named the waiting join. Seven of 20 opens failed until other logs had been truncated; then all succeeded, and health passed.
+That run depended on an omission of tails that [was removed](omitted-tail-lost.md); such a partition now waits for space (KI-460).

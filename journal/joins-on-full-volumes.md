@@ -1,6 +1,6 @@
 # Joins on full volumes
 
-Topic: capacity. Date: 2027-01-10. Result: A join or barrier copies a tail only if it fits; the second of three voters may join without it, and other joins wait.
+Topic: capacity. Date: 2027-01-10. Result: A join or barrier copies a tail only if it fits, and otherwise waits; omitting the tail lost records and was removed.
 
 ## Problem
 
@@ -14,7 +14,7 @@ While two zones are full, the third stores every pending append, up to 4 MiB per
 2. **Drop a tail that the sources prove uncommitted**, as the tester proposed. After a restart they prove nothing: the restarted disk may be an older copy, so a tail on one other node may be committed. Not built.
 3. **Store the position without the records.** Release 0.4.0 would count it as an acknowledgement and commit with one copy, and the loss of the donor's disk would leave a position that nobody can complete. It needs a new format. Not built.
 4. **Discard committed records that two other zones hold.** This needs an agreement among the full nodes, and gives up copies of acknowledged records for unacknowledged ones. Not built.
-5. **Omit the tail if the donor is indispensable.** Chosen, together with 1.
+5. **Omit the tail if the donor is indispensable.** Built in 1e420b5d, and removed because [it lost records](omitted-tail-lost.md). Option 1 remains. The sections below describe that commit.
 
 ## The rule
 
@@ -26,7 +26,7 @@ A tail is copied if the volume then still has space for a takeover's tail (4 MiB
 
 A substitute with 1,024 replicas or more also adds none to an exhausted volume.
 
-## Safety of the omission (R18)
+## The argument for the omission (R18), which is wrong
 
 The conditions are: there are three zones; the joiner J is its zone's last voter; a voter D has the greatest position, and reports no damage; and in the membership *after* this join, no answers are sufficient without D's.
 

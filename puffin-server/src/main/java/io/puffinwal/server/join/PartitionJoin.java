@@ -502,15 +502,7 @@ final class PartitionJoin {
     private void mergeTail(
         QuorumLogId id, ReplicaState merged, long startIndex, RecordBatch records) {
       Replica replica = table.findReplica(id);
-      JoinAdmission.Decision decision =
-          lacksSpace
-              ? JoinAdmission.Decision.WAIT
-              : admission.decideTail(
-                  id, merged.position(), records.getSizeBytes(), completeSources);
-      if (decision == JoinAdmission.Decision.OMIT) {
-        ReplicaState committed = merged.withPosition(merged.commit());
-        storeState(id, ReplicaRules.mergeSources(table.getState(id), committed), NO_RECORDS);
-      } else if (decision == JoinAdmission.Decision.WAIT) {
+      if (lacksSpace || !admission.admitsTail(records.getSizeBytes())) {
         lacksSpace = true;
         if (replica != null) {
           table.store(

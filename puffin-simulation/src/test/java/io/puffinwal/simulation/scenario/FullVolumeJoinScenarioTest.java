@@ -8,6 +8,7 @@ import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.RandomSource;
+import io.puffinwal.simulation.runtime.Violation;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
@@ -41,8 +42,26 @@ class FullVolumeJoinScenarioTest extends Scenario {
 
   /** The oracle checks that each open keeps every acknowledged record. */
   @RepeatedTest(32)
-  void everyLogCanBeOpenedAndTruncatedAfterRandomFaults(RepetitionInfo repetition) {
-    RandomSource random = new RandomSource(repetition.getCurrentRepetition());
+  void randomFaultsBlockNoJournalAndLoseNoRecord(RepetitionInfo repetition) {
+    injectRandomFaults(new RandomSource(repetition.getCurrentRepetition()));
+
+    addSpace();
+
+    assertLogsCanBeOpenedAndTruncated();
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "KI-460: no node that can restore the quorum has space for the tails",
+      withExceptions = AssertionError.class)
+  void everyLogCanBeOpenedAndTruncatedAfterRandomFaults() {
+    injectRandomFaults(new RandomSource(2));
+
+    assertLogsCanBeOpenedAndTruncated();
+  }
+
+  private void injectRandomFaults(RandomSource random) {
     openLogs(random.pickInt(1, 2), random.pickInt(1, 4));
     fillVolumes(/* isInodeLimit= */ random.drawChance(0.3), ZONE_B, ZONE_C);
     sendTails();
@@ -57,8 +76,6 @@ class FullVolumeJoinScenarioTest extends Scenario {
       runMillis(random.nextInt(100, 5000));
       assertJournalsAreWritable();
     }
-
-    assertLogsCanBeOpenedAndTruncated();
   }
 
   @RepeatedTest(2)
@@ -76,7 +93,11 @@ class FullVolumeJoinScenarioTest extends Scenario {
     assertLogsCanBeOpenedAndTruncated();
   }
 
-  @RepeatedTest(2)
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "KI-460: no node that can restore the quorum has space for the tails",
+      withExceptions = Violation.class)
   void writersTruncateTheirLogsAfterBothFullVotersHaveRestarted() {
     createTailsInZoneA();
 
@@ -104,7 +125,7 @@ class FullVolumeJoinScenarioTest extends Scenario {
 
   /** R18. Zone A has the only copy of the commits after an undetected rollback in zone C. */
   @RepeatedTest(SEED_COUNT)
-  void omittedTailIsNotLostWhileItsDonorIsUnreachable() {
+  void commitsAreNotLostWhileTheirOnlyHolderIsUnreachable() {
     openLogs(1, 1);
     fillVolumes(/* isInodeLimit= */ false, ZONE_B);
     runMillis(3000);
@@ -120,7 +141,6 @@ class FullVolumeJoinScenarioTest extends Scenario {
     runMillis(5000);
 
     assertThat(countPath(RarePath.ROLLBACK_UNDETECTED)).isEqualTo(1);
-    assertThat(cluster.getState().getMembership(0).countVoters()).isEqualTo(2);
     Runnable reconnectZone = isolateZone(ZONE_A);
     addSpace();
     SimulatedClient successor = cluster.startClient(ZONE_B, _ -> {});
@@ -128,6 +148,42 @@ class FullVolumeJoinScenarioTest extends Scenario {
     waitUntil(open::isDone);
     assertThat(open.isSuccessful()).isFalse();
     reconnectZone.run();
+    for (SimulatedWriter writer : writers) {
+      assertThat(waitForValue(successor.openWriter(writer.getLog(), 0)).getSettledEndSequence())
+          .isEqualTo(writer.getCommittedEndSequence());
+    }
+  }
+
+  /** R18. Zone A has the only copy of the commits after an undetected rollback in zone B. */
+  @RepeatedTest(SEED_COUNT)
+  void commitsSurviveTheRejoinAndFailureOfTheirOnlyHolder() {
+    openLogs(1, 1);
+    List<SimulatedNode> nodes = IntStream.range(0, 3).mapToObj(this::getVoter).toList();
+    fillVolumes(/* isInodeLimit= */ false, ZONE_C);
+    nodes.get(ZONE_C).crash();
+    runMillis(15_000);
+    Runnable endOutage = cluster.getMetadata().addOutage(host -> true);
+    MemoryDisk disk = nodes.get(ZONE_B).getDisk();
+    MemoryDisk.Snapshot snapshot = disk.createSnapshot();
+    commitTailsWithoutNotices();
+    nodes.get(ZONE_B).rollBackDisk(snapshot);
+    disk.setVolumeBytes(disk.getTotalBytes());
+    endOutage.run();
+    restartNodes(List.of(nodes.get(ZONE_B)));
+    runMillis(5000);
+    nodes.get(ZONE_C).start();
+    runMillis(3000);
+    restartNodes(List.of(nodes.get(ZONE_A)));
+    runMillis(5000);
+
+    Runnable reconnectZone = isolateZone(ZONE_A);
+    addSpace();
+    runMillis(5000);
+    SimulatedClient successor = cluster.startClient(ZONE_B, _ -> {});
+    waitUntil(successor.openWriter(writers.getLast().getLog(), 0)::isDone);
+    reconnectZone.run();
+
+    assertThat(countPath(RarePath.ROLLBACK_UNDETECTED)).isEqualTo(1);
     for (SimulatedWriter writer : writers) {
       assertThat(waitForValue(successor.openWriter(writer.getLog(), 0)).getSettledEndSequence())
           .isEqualTo(writer.getCommittedEndSequence());
