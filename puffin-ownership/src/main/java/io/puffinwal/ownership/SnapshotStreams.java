@@ -11,14 +11,21 @@ final class SnapshotStreams {
     return new ByteArrayInputStream(bytes) {
       @Override
       public synchronized int read() {
-        onProgress.run();
+        reportProgress(1);
         return super.read();
       }
 
       @Override
       public synchronized int read(byte[] buffer, int offset, int length) {
-        onProgress.run();
+        reportProgress(length);
         return super.read(buffer, offset, length);
+      }
+
+      // A read that consumes nothing is no progress, so a loop at the end times out.
+      private void reportProgress(int length) {
+        if (length > 0 && available() > 0) {
+          onProgress.run();
+        }
       }
     };
   }
