@@ -31,6 +31,10 @@ final class SpacePolicy {
    */
   private static final long BACKLOG_BYTES = 10 << 20;
 
+  /** The last admitted append, the tail of one takeover, and 256 KiB for headers and states. */
+  private static final long TAKEOVER_BYTES =
+      Limits.MAX_RECORD_BYTES + Limits.MAX_TAIL_BYTES + (256 << 10);
+
   private final StoreSettings settings;
   private final FilePool pool;
   private final long fileBytes;
@@ -103,7 +107,21 @@ final class SpacePolicy {
   }
 
   long getSoftLimitBytes() {
-    return getCompactionLimitBytes() - Math.max(getCapacityBytes() / 12, 2 * fileBytes);
+    long marginBytes = Math.max(getCapacityBytes() / 12, 2 * fileBytes);
+    return getCompactionLimitBytes() - Math.max(marginBytes, getTakeoverMarginBytes());
+  }
+
+  /**
+   * Returns the margin below the compaction limit that puts {@link #TAKEOVER_BYTES} between the
+   * soft limit and {@link #getTailLimitBytes}. It never exceeds a twelfth of the configured
+   * capacity, so it has an effect only if the volume reduces the capacity. A third of the
+   * compaction limit always remains for appends.
+   */
+  private long getTakeoverMarginBytes() {
+    long marginBytes = TAKEOVER_BYTES - 2 * fileBytes;
+    return marginBytes > settings.capacityBytes() / 12
+        ? 0
+        : Math.min(marginBytes, getCompactionLimitBytes() * 2 / 3);
   }
 
   /** Returns the used space from which any worthwhile garbage is reclaimed. */

@@ -11,6 +11,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Operations that need space although the store's files already exist. */
@@ -176,6 +177,58 @@ class NoSpaceTest {
 
     assertThat(small.store.getDurableOffset()).isEqualTo(small.store.getWriteOffset());
     assertThat(small.store.isVolumeExhausted()).isFalse();
+  }
+
+  /** Another program fills the volume when the store holds {@code storedMebibytes}. */
+  @ParameterizedTest
+  @CsvSource({"64, 0", "64, 24", "128, 4"})
+  void storesAMaximalTailAfterTheLastAppendOnAFullVolume(
+      long capacityMebibytes, long storedMebibytes) {
+    StoreFixture small =
+        new StoreFixture(1, StoreSettings.createDefault(capacityMebibytes << 20), 2000);
+    StoredLog log = small.getOrCreateLog(0);
+    appendBytes(small, log, storedMebibytes << 20);
+    small.loop.runFor(Duration.ofSeconds(2));
+    small.disk.setVolumeBytes(0);
+    small.loop.runFor(Duration.ofSeconds(2));
+    while (!small.store.isFull()) {
+      appendBytes(small, log, 1);
+    }
+    // The last admitted append can start just below the soft limit.
+    appendBytes(small, log, Limits.MAX_RECORD_BYTES);
+    small.loop.runFor(Duration.ofSeconds(5));
+
+    assertThat(small.store.hasSpaceForTail(Limits.MAX_TAIL_BYTES)).isTrue();
+
+    appendBytes(small, log, Limits.MAX_TAIL_BYTES);
+    small.writeState(log, log.getState().withPromise(2, 2));
+    small.trimLog(log, log.getState().position().end());
+    small.loop.runFor(Duration.ofSeconds(5));
+
+    assertThat(small.store.getDurableOffset()).isEqualTo(small.store.getWriteOffset());
+    assertThat(small.store.isFull()).isFalse();
+  }
+
+  @Test
+  void acceptsAppendsOnAVolumeThatIsTooSmallForAMaximalTail() {
+    StoreFixture small = new StoreFixture(1, StoreSettings.createDefault(64 << 20), 2000);
+    small.disk.losePower();
+    small.listFiles("free-").forEach(small.disk::deleteFile);
+    small.disk.setVolumeBytes(8 << 20);
+
+    small.restartAfterPowerLoss();
+    small.loop.runFor(Duration.ofSeconds(2));
+
+    assertThat(small.store.getStatistics().capacityBytes()).isLessThanOrEqualTo(8 << 20);
+    assertThat(small.store.isFull()).isFalse();
+  }
+
+  private static void appendBytes(StoreFixture target, StoredLog log, long minBytes) {
+    long endOffset = target.store.getWriteOffset() + minBytes;
+    while (target.store.getWriteOffset() < endOffset) {
+      target.appendRecords(log, 20);
+    }
+    target.waitUntilDurable();
   }
 
   private void assertAppendsAndTrimsSurviveARestart() {
