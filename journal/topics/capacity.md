@@ -38,3 +38,16 @@
 | [busy-disks](../busy-disks.md) | 2027-01-10 | The saturation probe now counts and pauses a node's background writes. In one run on real processes, two nodes were marked as slow before, and none afterwards | Holds |
 | [crowded-writers](../crowded-writers.md) | 2027-01-10 | KI-380 and KI-381 are reproduced in the simulator and stay open. Writers avoid a node for up to 60 s after leaving it, and the controller's verdict can precede the saturation probe | Holds |
 | [uneven-writers](../uneven-writers.md) | 2027-01-10 | KI-335 stays open, and now has a test. An attempt to move logs sooner reduced the refusals, but did not remove them on real processes, and was reverted | Holds |
+| [barrier-blocked-full-voter](../barrier-blocked-full-voter.md) | 2027-01-10 | A barrier waits for space, so the full voter still answers the paused node's join | Holds |
+| [crowded-returning-node](../crowded-returning-node.md) | 2027-01-10 | A move that replaces a failed voter checks no load. KI-471 is open | Holds |
+| [former-members-keep-truncated-records](../former-members-keep-truncated-records.md) | 2027-01-10 | Nothing trims their open segments while a zone is vacant. KI-474 is open | Holds |
+| [frame-reservations](../frame-reservations.md) | 2027-01-10 | A frame that spans reads waits for its memory in order, in one of two queues, and its connection is not read meanwhile | Holds |
+| [join-filled-volume](../join-filled-volume.md) | 2027-01-10 | Joins and barriers ask `AdmissionPolicy` before they store a tail | Holds |
+| [joins-on-full-volumes](../joins-on-full-volumes.md) | 2027-01-10 | A join or barrier copies a tail only if it fits, and otherwise waits; omitting the tail lost records and was removed | Holds |
+| [large-records-from-many-clients](../large-records-from-many-clients.md) | 2027-01-10 | Fixed. A node reserves a frame at its start, and the frame can then finish | Holds |
+| [long-log-names-exhaust-heap](../long-log-names-exhaust-heap.md) | 2027-01-10 | A log's replicas and subscriptions share one name. The replica limit still does not count that copy (KI-465) | Holds |
+| [omitted-tail-lost](../omitted-tail-lost.md) | 2027-01-10 | A join never omits a tail, so R18 is that of 0.4.0 again, and two full zones can wait for space (KI-460) | Holds |
+| [quotas-count-no-segments](../quotas-count-no-segments.md) | 2027-01-10 | No quota counts segments. KI-479 is open | Holds |
+| [saturated-voter](../saturated-voter.md) | 2027-01-10 | Three rules of the placement each block the move. KI-470 is open | Holds |
+| [snapshots-escape-quotas](../snapshots-escape-quotas.md) | 2027-01-10 | A quota matches only the start of a name. KI-481 is open | Holds |
+| [moves-between-pausing-nodes](../moves-between-pausing-nodes.md) | 2027-01-10 | Open as KI-494; release 0.4.0 has it too, and its test had passed on one seed | Holds |

@@ -51,3 +51,29 @@
 | [gateway-memory](../gateway-memory.md) | 2027-01-10 | One budget covers all callers, and the connection that holds the most pays when it is exceeded | Holds |
 | [gateway-speed](../gateway-speed.md) | 2027-01-10 | All four targets are met. Python's appends first missed theirs, and now sustain 12,000/s with nearly a whole core | Holds |
 | [voter-unreachable-for-a-writer](../voter-unreachable-for-a-writer.md) | 2027-01-10 | During a zone outage, a failed link between a writer and one voter stops the logs that have records in flight. KI-371 is open | Holds |
+| [asyncio-termination](../asyncio-termination.md) | 2027-01-10 | Each access returns a future that reads its source on demand, and that the source references only during a wait | Holds |
+| [bug-close-in-outage-exhausts-heap](../bug-close-in-outage-exhausts-heap.md) | 2027-01-10 | An unknown outcome stores no message | Holds |
+| [bug-idle-iterators-slow-other-iterators](../bug-idle-iterators-slow-other-iterators.md) | 2027-01-10 | With an exhausted read-ahead budget, an iterator takes 2 to 2.5 times as long instead of 8 to 17 times | Holds |
+| [bug-iterators-exhaust-heap](../bug-iterators-exhaust-heap.md) | 2027-01-10 | An iterator keeps the charge of its page | Holds |
+| [bug-partial-batches-exhaust-heap](../bug-partial-batches-exhaust-heap.md) | 2027-01-10 | The part of a batch is charged or dropped | Holds |
+| [bug-pending-batches-exceed-heap-limit](../bug-pending-batches-exceed-heap-limit.md) | 2027-01-10 | A stalled batch is on the heap once, in small arrays | Holds |
+| [bug-queued-outcomes-exhaust-heap](../bug-queued-outcomes-exhaust-heap.md) | 2027-01-10 | Outcomes count towards `setMaxPendingBytes` until their callbacks start | Holds |
+| [bug-recovery-assembles-batches](../bug-recovery-assembles-batches.md) | 2027-01-10 | The comparison keeps only a checksum between pages | Holds |
+| [bug-slow-iterators-of-batches-exhaust-heap](../bug-slow-iterators-of-batches-exhaust-heap.md) | 2027-01-10 | Open as KI-520 | Holds |
+| [bug-termination-checks-leak-heap](../bug-termination-checks-leak-heap.md) | 2027-01-10 | All calls share one future | Holds |
+| [gateway-request-parsing](../gateway-request-parsing.md) | 2027-01-10 | Open as KI-466. One request of 4 MiB made the event loops allocate 343 MB | Holds |
+| [gateway-requests-given-up](../gateway-requests-given-up.md) | 2027-01-10 | Opens and drops start only after a round trip to the caller | Holds |
+| [hash-placement-fallback](../hash-placement-fallback.md) | 2027-01-10 | Both placements search for a usable partition | Holds |
+| [idle-log-on-unreachable-voter](../idle-log-on-unreachable-voter.md) | 2027-01-10 | KI-371 is wider than its entry said, and is open | Holds |
+| [leaked-clients-stop-a-writer](../leaked-clients-stop-a-writer.md) | 2027-01-10 | Their reconnections sustain themselves, and evict every connection within 0.1 s. KI-487 is open | Holds |
+| [node-client-buffers](../node-client-buffers.md) | 2027-01-10 | It validates, copies and checks for closure before it assigns a sequence | Holds |
+| [python-callback-strands-appends](../python-callback-strands-appends.md) | 2027-01-10 | One loop runs all callbacks and completions, whatever each raises | Holds |
+| [python-deletion-at-a-limit](../python-deletion-at-a-limit.md) | 2027-01-10 | The gateway drains its own queue and applies Java's rule, and Python no longer waits by itself | Holds |
+| [python-exit-and-fork](../python-exit-and-fork.md) | 2027-01-10 | An exit handler keeps the calls' destructors from running, and a child of a process with an open client gets an error | Holds |
+| [python-interrupted-submission](../python-interrupted-submission.md) | 2027-01-10 | The acceptance has no point at which CPython runs a signal handler | Holds |
+| [python-replay-ends-early](../python-replay-ends-early.md) | 2027-01-10 | The read owns its position, and an exception either keeps it or closes the read | Holds |
+| [python-silent-unix-gateway](../python-silent-unix-gateway.md) | 2027-01-10 | A health call with a local count of ticks complements gRPC's pings | Holds |
+| [python-unread-replays](../python-unread-replays.md) | 2027-01-10 | Each stream has a fixed window of 1 MiB | Holds |
+| [python-waiting-deletions](../python-waiting-deletions.md) | 2027-01-10 | The client keeps requests beyond 3,000 to itself, and only the gateway ends a deleting writer | Holds |
+| [queued-outcomes-deadlock](../queued-outcomes-deadlock.md) | 2027-01-10 | Outcomes that wait for the callback executor never refuse a log without pending appends | Holds |
+| [read-memory](../read-memory.md) | 2027-01-10 | 3,000 concurrent iterators finish in a heap of 128 MiB, and no stream waits for memory while it holds part of a batch | Holds |

@@ -42,3 +42,15 @@
 | [late-pings-and-subscriptions](../late-pings-and-subscriptions.md) | 2027-01-10 | A connection tolerates a longer silence after each loss of its subscriptions, which ends a feedback loop | Holds |
 | [periodic-delivery](../periodic-delivery.md) | 2027-01-10 | On a quiet host, a backup now adds 2% to the appends' p99. A catch-up still adds 47% to 89%, and a first copy doubles it | Holds |
 | [reader-bursts](../reader-bursts.md) | 2027-01-10 | The target of 10% is still missed. Spreading the slots over the interval removed the burst of each second, and the p99 is now about 9 ms against 5. Pushes on the append loop are the likely rest | Holds |
+| [cancelled-pushes-block-rounds](../cancelled-pushes-block-rounds.md) | 2027-01-10 | A stream stops counting as assembling when its pushes end | Holds |
+| [consumer-event-queue](../consumer-event-queue.md) | 2027-01-10 | An event stays in `EventBuffer` until a poll has completed with it, and a restart also fences commits | Holds |
+| [consumer-read-repeats-after-sigterm](../consumer-read-repeats-after-sigterm.md) | 2027-01-10 | It commits every 64 KiB, and waits while its output makes progress | Holds |
+| [created-event-sequence](../created-event-sequence.md) | 2027-01-10 | The consumer asks the segment's voters first, and reports a later release | Holds |
+| [expired-consumer-reports-deletion](../expired-consumer-reports-deletion.md) | 2027-01-10 | A deletion that passes undelivered records needs a confirmed registration | Holds |
+| [gateway-queue-hides-polls](../gateway-queue-hides-polls.md) | 2027-01-10 | Each poll of a caller is one poll of the group | Holds |
+| [one-team-fills-the-registry](../one-team-fills-the-registry.md) | 2027-01-10 | The registry has only a total limit. KI-482 is open | Holds |
+| [python-poll-inherits-timeout](../python-poll-inherits-timeout.md) | 2027-01-10 | Each call waits for its own `max_wait` | Holds |
+| [rejoin-stops-the-replacement](../rejoin-stops-the-replacement.md) | 2027-01-10 | A process keeps the epoch of its first join when it joins again | Holds |
+| [replaced-instance-keeps-polling](../replaced-instance-keeps-polling.md) | 2027-01-10 | It stops, as the manual says | Holds |
+| [restart-slot-epoch](../restart-slot-epoch.md) | 2027-01-10 | It refuses an epoch that no token can exceed, and a move waits for the raised token | Holds |
+| [restarted-slot-skips-records](../restarted-slot-skips-records.md) | 2027-01-10 | A restart discards the slot's pages and ignores its commits | Holds |

@@ -30,3 +30,4 @@
 | [steady-tail-beside-bookkeeper](../steady-tail-beside-bookkeeper.md) | 2027-01-10 | A record costs 30% of BookKeeper's CPU time, and the p99 through a zone loss or a slow disk is under a tenth of its. On a quiet host the steady p99 is 0.65 of its, and the p99.9 0.85, so the target of half is missed | Holds |
 | [zone-loss-first-second](../zone-loss-first-second.md) | 2027-01-10 | Removing four stalls of every writer halved the first second's p99. The worst 10 s p99 of 10.7 ms meets 15 ms, as the earlier code does on a quiet host, but is twice the p99 before the loss, against a target of 1.5 times. G1 and the sliced responses stay | Holds |
 | [figures-0.4](../figures-0.4.md) | 2027-01-10 | Against 0.3.1, the p99 is a quarter lower without faults and half through a zone loss, for a fifth less CPU time. The median and a mass takeover are slower | Holds |
+| [full-size-0.4](../full-size-0.4.md) | 2027-01-10 | With owner groups, writers stay on one saturated voter, and a probe's p99 of 50 to 58 ms becomes 15 to 16 s | Holds |

@@ -51,3 +51,13 @@
 | [lost-zookeeper-session](../lost-zookeeper-session.md) | 2027-01-10 | A race in Curator left its connection flag false. The connection state now belongs to each handle, and Curator is only a test dependency | Holds |
 | [second-loss](../second-loss.md) | 2027-01-10 | The target of 1.5 s is met. The longest wait is 1.11 to 1.24 s, from 1.47 to 1.94 s, and 0.7 s of it is the stall timeout | Holds |
 | [delayed-voters-are-reported](../delayed-voters-are-reported.md) | 2027-01-10 | Late pings no longer exclude a voter. Repair requests that time out can still exclude every node of a zone (KI-370) | Holds |
+| [health-omits-awaited-node](../health-omits-awaited-node.md) | 2027-01-10 | Fixed. Health takes the awaited nodes from the rule that joins use | Holds |
+| [level-5-lost-member](../level-5-lost-member.md) | 2027-01-10 | Fixed without a new format, because the node's entry already records its start (was KI-341) | Holds |
+| [mtu-fault-in-zone-outage](../mtu-fault-in-zone-outage.md) | 2027-01-10 | Reports of peers need two zones and feature level 6. KI-486 is open | Holds |
+| [replaced-disk-hides-records](../replaced-disk-hides-records.md) | 2027-01-10 | Fixed by zone witnesses, except for nodes that the restored state lacks or has given up (was KI-343) | Holds |
+| [silent-nodes-of-joiners](../silent-nodes-of-joiners.md) | 2027-01-10 | A blocked joiner reports the nodes that it cannot reach, and health and `trust-disks` count them as missing | Holds |
+| [silent-voter-beside-slow-disk](../silent-voter-beside-slow-disk.md) | 2027-01-10 | Beside a slow or full voter, a silent one is removed only after the restart timeout | Holds |
+| [slow-disk-in-zone-outage](../slow-disk-in-zone-outage.md) | 2027-01-10 | The limits on substitution forbid its removal. KI-472 is open | Holds |
+| [substitute-without-heap](../substitute-without-heap.md) | 2027-01-10 | The planner ignores the heap, and returns no partition. KI-473 is open | Holds |
+| [trust-disks-lasts](../trust-disks-lasts.md) | 2027-01-10 | An isolated node no longer undoes the command, and from feature level 6 on neither does a restart. KI-342 and KI-16 each keep one narrower case | Holds |
+| [whole-zone-witnesses](../whole-zone-witnesses.md) | 2027-01-10 | A join without a continuous source also needs every node of a majority of zones. That closes KI-343 except for nodes that the restored state lacks or has given up, where no rule can, and it adds one waiting case | Holds |

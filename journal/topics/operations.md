@@ -65,3 +65,17 @@
 | [loop-stalls](../loop-stalls.md) | 2027-01-10 | One monitor gives both the production metric and the trace, for two clock reads per message and about one system call per 0.5 ms of work | Holds |
 | [repeatable-set-up](../repeatable-set-up.md) | 2027-01-10 | `--bootstrap` is safe at every start, `cluster init` is idempotent, and probes need no certificate | Holds |
 | [election-connections](../election-connections.md) | 2027-01-10 | After a firewall has dropped the election connections, a leader is elected in under 3 s, where there was none after 120 s | Holds |
+| [backup-directory-modes](../backup-directory-modes.md) | 2027-01-10 | The store creates its files and directories for their owner only | Holds |
+| [backup-noexec](../backup-noexec.md) | 2027-01-10 | Fixed: the launcher loads zstd from the installation | Holds |
+| [backup-outlasts-sigterm](../backup-outlasts-sigterm.md) | 2027-01-10 | Fixed: the shutdown has a timeout of 10 s | Holds |
+| [backup-refused-start](../backup-refused-start.md) | 2027-01-10 | Fixed: a timeline is published after every step that the cluster can refuse | Holds |
+| [backup-start-unreachable-cluster](../backup-start-unreachable-cluster.md) | 2027-01-10 | Fixed: it waits | Holds |
+| [call-with-the-handshake](../call-with-the-handshake.md) | 2027-01-10 | The handler that identifies a call's connection now follows the TLS handler | Holds |
+| [connections-outlive-trust](../connections-outlive-trust.md) | 2027-01-10 | `PeerCheck` is the one rule for nodes, clients, ZooKeeper and the gateway | Holds |
+| [debug-log-payloads](../debug-log-payloads.md) | 2027-01-10 | The levels of gRPC, the HTTP client and the AWS SDK are fixed at `warn` | Holds |
+| [faulty-writer-escapes-quotas](../faulty-writer-escapes-quotas.md) | 2027-01-10 | Nodes trust that an append in a later epoch is a recovery. KI-483 is open | Holds |
+| [gateway-local-callers](../gateway-local-callers.md) | 2027-01-10 | A gateway with a certificate refuses anonymous TCP callers unless a flag admits them | Holds |
+| [new-secret-locked-out-old-nodes](../new-secret-locked-out-old-nodes.md) | 2027-01-10 | Open znodes get their ACL only when no node has last started with release 0.3 | Holds |
+| [node-check-passed-wrong-zone](../node-check-passed-wrong-zone.md) | 2027-01-10 | The check compares the zone with the node's copy of the cluster state | Holds |
+| [rollback-without-quotas-unhealthy](../rollback-without-quotas-unhealthy.md) | 2027-01-10 | The guide and the error name the end marker | Holds |
+| [shared-root-authority](../shared-root-authority.md) | 2027-01-10 | A node also refuses a trusted certificate that one of the other file has signed | Holds |

@@ -43,3 +43,6 @@
 | [revived-segment-truncation](../revived-segment-truncation.md) | 2027-01-10 | The orphan collector applies a segment's truncation only while a quorum lists it as open | Holds |
 | [atomic-batches](../atomic-batches.md) | 2027-01-10 | A batch is one append for the writer and ordinary records for the node. No position ends inside one, so settling needs no new rule | Holds |
 | [polling-a-concurrent-open](../polling-a-concurrent-open.md) | 2027-01-10 | Racing opens no longer time out with slow round trips, because a loser polls instead of sealing again | Holds |
+| [connection-losses-add-segments](../connection-losses-add-segments.md) | 2027-01-10 | Each recovery adds a segment. KI-485 is open | Holds |
+| [empty-segments-of-closed-logs](../empty-segments-of-closed-logs.md) | 2027-01-10 | Only a writer or an opener deletes segments. KI-475 is open | Holds |
+| [tombstones-in-zookeeper-outage](../tombstones-in-zookeeper-outage.md) | 2027-01-10 | Tombstones expire only through ZooKeeper. KI-484 is open | Holds |

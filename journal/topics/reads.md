@@ -26,3 +26,6 @@
 | [archive-reads](../archive-reads.md) | 2027-01-09 | Archive reads continue with the node that answered | Holds |
 | [late-pings-fail-health](../late-pings-fail-health.md) | 2027-01-10 | Anti-entropy finished under starvation, but each ping that was 200 ms late made its voter suspect again. Only a longer silence does so now | Holds |
 | [search-before-truncation](../search-before-truncation.md) | 2027-01-10 | `log read --since` and the new `findExactSequence` fail if the record before their result is truncated | Holds |
+| [listing-counts-lost-page](../listing-counts-lost-page.md) | 2027-01-10 | A quorum call counts only the results that its type of response defines | Holds |
+| [readers-on-node-without-heap](../readers-on-node-without-heap.md) | 2027-01-10 | The node treats an absent replica as an idle log. KI-477 is open | Holds |
+| [readers-on-node-without-incoming-peers](../readers-on-node-without-incoming-peers.md) | 2027-01-10 | The node checks only its outgoing connections. KI-478 is open | Holds |

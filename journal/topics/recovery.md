@@ -38,3 +38,48 @@
 | [backup](../backup.md) | 2027-01-10 | 64 hash chains that the store alone fences, and a watermark that subtracts the clock bound, restore every log to one causally closed time | Holds |
 | [lost-member-after-restore](../lost-member-after-restore.md) | 2027-01-10 | From feature level 6 on, a restore of ZooKeeper no longer hides the records of a member that has rejoined since; the price is one more case in which joins wait | Holds |
 | [review-of-lost-member-rule](../review-of-lost-member-rule.md) | 2027-01-10 | A reviewer (a model) found no loss in a state of feature level 6 with the final rule; the loss remains at level 5, the rule adds one outage, and the fault model became narrower | Holds |
+| [backup-appended-upload](../backup-appended-upload.md) | 2027-01-10 | The verifier checks what every uploader guarantees, and a later upload cannot change an earlier version | Holds |
+| [backup-completeness](../backup-completeness.md) | 2027-01-10 | The cluster's cursors prove a loss that the store hides, and a head hash can cover what retention keeps. Neither needs a new format | Holds |
+| [backup-cursor-after-stall](../backup-cursor-after-stall.md) | 2027-01-10 | A sample is dated by the cluster's time after its response | Holds |
+| [backup-dates](../backup-dates.md) | 2027-01-10 | Samples and changes carry their own confirmed times, and a restore searches each creation of a log by itself. A writer beyond its clock bound remains a known issue | Holds |
+| [backup-gap-only-warned](../backup-gap-only-warned.md) | 2027-01-10 | A gap ends the instance, whoever finds it | Holds |
+| [backup-holds-foreign-snapshots](../backup-holds-foreign-snapshots.md) | 2027-01-10 | Its consumer covers all snapshot logs by default. KI-480 is open | Holds |
+| [backup-lost-shard](../backup-lost-shard.md) | 2027-01-10 | A chain must reach every cursor that the backup has committed | Holds |
+| [backup-lost-timeline-object](../backup-lost-timeline-object.md) | 2027-01-10 | The next timeline takes the lost one's id from a run | Holds |
+| [backup-manifest-memory](../backup-manifest-memory.md) | 2027-01-10 | A filter during decoding and a limit of entries per merge bound the heap without a new format | Holds |
+| [backup-missing-end](../backup-missing-end.md) | 2027-01-10 | Every reader compares the chain with the receipts | Holds |
+| [backup-missing-part](../backup-missing-part.md) | 2027-01-10 | The planner checks the parts that the restore will read | Holds |
+| [backup-new-consumer-cursor](../backup-new-consumer-cursor.md) | 2027-01-10 | A consumer without a sample starts at what earlier consumers held | Holds |
+| [backup-repaired-future-log](../backup-repaired-future-log.md) | 2027-01-10 | Each creation of a log is searched by itself | Holds |
+| [backup-restart-heap](../backup-restart-heap.md) | 2027-01-10 | Fixed: a takeover keeps only the end state of a manifest | Holds |
+| [backup-retention-heap](../backup-retention-heap.md) | 2027-01-10 | Fixed: expired versions are discarded while they are decoded | Holds |
+| [backup-run-listing](../backup-run-listing.md) | 2027-01-10 | Open as KI-402. No fix was built | Holds |
+| [backup-since-imported-log](../backup-since-imported-log.md) | 2027-01-10 | The search fails unless a stored record or the earliest time excludes the missing records | Holds |
+| [backup-slow-link](../backup-slow-link.md) | 2027-01-10 | Fixed: bytes in flight adapt to the link, and only a stalled transfer times out | Holds |
+| [backup-unresponsive-store](../backup-unresponsive-store.md) | 2027-01-10 | Fixed: an unanswered probe stops the polls | Holds |
+| [consumer-restored-as-expired-too-early](../consumer-restored-as-expired-too-early.md) | 2027-01-10 | An expiry counts only from the first watermark that shows it | Holds |
+| [earlier-timeline-restored-into-source](../earlier-timeline-restored-into-source.md) | 2027-01-10 | A restore refuses a cluster with the consumer of any of the store's timelines | Holds |
+| [epoch-falls-after-a-second-restore](../epoch-falls-after-a-second-restore.md) | 2027-01-10 | A change states a restored log's epoch without the reservation's margin, so it never decreases | Holds |
+| [export-omitted-unmigrated-cursors](../export-omitted-unmigrated-cursors.md) | 2027-01-10 | Such an export reports a problem | Holds |
+| [first-import-uses-a-token](../first-import-uses-a-token.md) | 2027-01-10 | The epoch with which an import creates a log is not counted as a token | Holds |
+| [foreign-digest-snapshots](../foreign-digest-snapshots.md) | 2027-01-10 | Open as KI-401. Every fix in the backup could lose a snapshot, so the name must change, which needs feature level 7 | Holds |
+| [import-accepted-source-cluster](../import-accepted-source-cluster.md) | 2027-01-10 | An import refuses the cluster id in the file's header | Holds |
+| [import-checked-time-with-local-clock](../import-checked-time-with-local-clock.md) | 2027-01-10 | The check for future records uses the cluster's time | Holds |
+| [import-expired-exempt-consumer](../import-expired-exempt-consumer.md) | 2027-01-10 | A restored consumer has its cap exemption before any record is held for it | Holds |
+| [import-expires-the-backups-consumer](../import-expires-the-backups-consumer.md) | 2027-01-10 | A backup's consumer is exempt by its name, and an expiry no longer keeps the other consumers from their owners | Holds |
+| [import-refused-deleted-log-too-late](../import-refused-deleted-log-too-late.md) | 2027-01-10 | A deleted log's end is read without an open, before the first change | Holds |
+| [import-refused-file-cut-inside-line](../import-refused-file-cut-inside-line.md) | 2027-01-10 | An input that ends inside an object is a file without a trailer | Holds |
+| [import-released-held-internal-logs](../import-released-held-internal-logs.md) | 2027-01-10 | Exports state a consumer's flags, and the import registers them before it truncates | Holds |
+| [import-revived-expired-consumer](../import-revived-expired-consumer.md) | 2027-01-10 | A consumer that has expired in only one of the two clusters is a refusal before any change | Holds |
+| [import-stopped-at-source-limit](../import-stopped-at-source-limit.md) | 2027-01-10 | A stalled restore commits the cursors and truncates what it has appended | Holds |
+| [later-restore-kept-old-end](../later-restore-kept-old-end.md) | 2027-01-10 | A restore refuses a log that the target has deleted at another sequence | Holds |
+| [losses-without-a-given-up-disk](../losses-without-a-given-up-disk.md) | 2027-01-10 | KI-8 and KI-9 have two more triggers, after which a tail misses even the loss of a delivered record. Both are open | Holds |
+| [repeated-deletion-delays-a-creation](../repeated-deletion-delays-a-creation.md) | 2027-01-10 | A repeated deletion is dated like a creation | Holds |
+| [repeated-import-refused-internal-log](../repeated-import-refused-internal-log.md) | 2027-01-10 | The restore uses the cluster's rule for the logs that a consumer holds | Holds |
+| [restore-false-internal-flag](../restore-false-internal-flag.md) | 2027-01-10 | A cursor that a deletion has set proves no flag. Open after retention has removed the deletion (KI-422) | Holds |
+| [restore-of-all-replaced-snapshots](../restore-of-all-replaced-snapshots.md) | 2027-01-10 | The plan of a restore and retention use the cluster's rule for the logs that a consumer holds | Holds |
+| [restore-order-and-consumer-flags](../restore-order-and-consumer-flags.md) | 2027-01-10 | A restored registration equals its source, every refusal precedes the first change, and only files with a flag get a new format | Holds |
+| [restore-plan-exponential](../restore-plan-exponential.md) | 2027-01-10 | The search visits each registration time once per log | Holds |
+| [restore-truncation-without-snapshot](../restore-truncation-without-snapshot.md) | 2027-01-10 | The plan postpones such a truncation, and compares each log with its restored snapshot. KI-421 and KI-436 stay open, and a restore names their logs | Holds |
+| [stale-writer-after-a-lost-open](../stale-writer-after-a-lost-open.md) | 2027-01-10 | Nodes accept its appends until it receives the cluster state. KI-488 is open | Holds |
+| [truncation-after-lost-batch-entry](../truncation-after-lost-batch-entry.md) | 2027-01-10 | Fixed. Once a disk has been given up, a truncation among earlier owners' records reads the record at its point (was KI-240) | Holds |

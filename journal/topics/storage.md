@@ -29,3 +29,5 @@
 | [memory-tier-after-restart](../memory-tier-after-restart.md) | 2027-01-09 | A restart within the process frees the previous memory tier | Holds |
 | [reflink-reserve](../reflink-reserve.md) | 2027-01-09 | Shared blocks void the reserve, and no complete fix exists | Open |
 | [empty-batches](../empty-batches.md) | 2027-01-10 | A run of empty batches now starts a checkpoint, as written bytes do | Holds |
+| [failed-file-creation](../failed-file-creation.md) | 2027-01-10 | After a failed creation, the capacity grows only by files that the node has created | Holds |
+| [sorted-runs-on-saturated-disks](../sorted-runs-on-saturated-disks.md) | 2027-01-10 | The suspected cause of the dips in goodput is confirmed. KI-490 is open | Holds |

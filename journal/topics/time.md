@@ -10,3 +10,6 @@
 | [uncommitted-timestamps](../uncommitted-timestamps.md) | 2027-01-09 | Discarded records do not raise later timestamps | Holds |
 | [two-wrong-clocks-and-a-slow-voter](../two-wrong-clocks-and-a-slow-voter.md) | 2027-01-09 | A clock query waits for the deciding voter | Holds |
 | [cluster-clock](../cluster-clock.md) | 2027-01-10 | Appends wait for a quorum's time after any sign of a clock fault, so no wrong clock of a writer dates a log in the future | Holds |
+| [bound-of-held-appends](../bound-of-held-appends.md) | 2027-01-10 | The bound includes the time of a held append by the monotonic clock. No bound exists after a suspension that stops that clock | Holds |
+| [changes-dated-by-a-stepped-clock](../changes-dated-by-a-stepped-clock.md) | 2027-01-10 | A change waits for a confirmed clock | Holds |
+| [future-raise-after-a-clock-jump](../future-raise-after-a-clock-jump.md) | 2027-01-10 | A timestamp that an unconfirmed clock admits waits in the hold, and stops the writer if the confirmed time refuses it | Holds |

@@ -37,3 +37,5 @@
 | [standby-end-anomaly](../standby-end-anomaly.md) | 2027-01-10 | The recorder's false alarm is reproduced on real processes and fixed; the client ended a takeover early only after a false statement to `trust-disks`, which is fixed too | Holds |
 | [upgrade-checks-0.4](../upgrade-checks-0.4.md) | 2027-01-10 | The data of all four releases opens, a rolling upgrade and its rollback leave a clean history, and the ledger of 0.3.1 runs unchanged; the archive's Python package and the upgrade guide needed fixes | Holds |
 | [release-0.4](../release-0.4.md) | 2027-01-10 | The checks of the finished code found no loss or wrong answer beyond the known issues. The p99 of 15 ms holds only on one quiet machine | Holds |
+| [untraced-stalls](../untraced-stalls.md) | 2027-01-10 | They are listed as KI-491, KI-492 and KI-493 | Holds |
+| [zone-outage-test-under-starvation](../zone-outage-test-under-starvation.md) | 2027-01-10 | Untraced; the test is unchanged | Holds |

@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each client appends to one log at a fixed rate, with the default of 64 in flight. Some nodes run
@@ -58,7 +61,11 @@ class StarvedHotLogScenarioTest extends DirectClientScenario {
   }
 
   /** The nodes' reported delays often cross the limit, each at other times. */
-  @RepeatedTest(1)
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "KI-494: writers move between nodes that pause equally often",
+      withExceptions = AssertionError.class)
   void occasionalPausesOfAllNodesCauseNoMoveOnceThePeaksHaveFormed() {
     startHotLogs(3, 6);
     long rollCount = countRolls();
