@@ -9,3 +9,5 @@ An independent tester of 0.4.0 (a model) found it: find 6 of the reports tests o
 **Fix.** The build unpacks the libraries to `lib/native`, and `bin/puffin` sets `ZstdNativePath`. A Java program that reads a backup sets that property itself.
 
 **Test.** `bin/test-release` reads a backup with a temporary directory that does not exist. The script exits with 0.
+
+The first version chose the library by `HOSTTYPE`, which tcsh exports with another value. A tester of the fix found that with `backup-fails-with-inherited-hosttype`. The launcher now calls `uname -m`, and the test sets that variable.

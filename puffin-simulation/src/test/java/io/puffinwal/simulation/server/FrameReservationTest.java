@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More connections start a large frame at once than the node's connection buffers can hold. */
 class FrameReservationTest {
@@ -53,6 +54,16 @@ class FrameReservationTest {
     assertThat(startFrames(64, FRAME_BYTES).getLast().isReadEnabled()).isFalse();
 
     assertThat(startFrames(1, 100 << 10).getFirst().isReadEnabled()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-467: all frames above 256 KiB wait in one queue",
+      withExceptions = AssertionError.class)
+  void admitsMediumFrameBesideSlowSendersOfLargeFrames() {
+    startFrames(20, FRAME_BYTES);
+
+    assertThat(startFrames(1, 300 << 10).getFirst().isReadEnabled()).isTrue();
   }
 
   @Test
