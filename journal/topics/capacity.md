@@ -51,3 +51,5 @@
 | [saturated-voter](../saturated-voter.md) | 2027-01-10 | Three rules of the placement each block the move. KI-470 is open | Holds |
 | [snapshots-escape-quotas](../snapshots-escape-quotas.md) | 2027-01-10 | A quota matches only the start of a name. KI-481 is open | Holds |
 | [moves-between-pausing-nodes](../moves-between-pausing-nodes.md) | 2027-01-10 | Open as KI-494; release 0.4.0 has it too, and its test had passed on one seed | Holds |
+| [slow-senders-block-large-appends](../slow-senders-block-large-appends.md) | 2027-01-10 | Open as KI-467, a regression of the frame reservations, which stay | Holds |
+| [takeover-on-small-full-volume](../takeover-on-small-full-volume.md) | 2027-01-10 | A node whose volume reduces its capacity becomes full early enough for one maximal tail | Holds |

@@ -39,3 +39,4 @@
 | [release-0.4](../release-0.4.md) | 2027-01-10 | The checks of the finished code found no loss or wrong answer beyond the known issues. The p99 of 15 ms holds only on one quiet machine | Holds |
 | [untraced-stalls](../untraced-stalls.md) | 2027-01-10 | They are listed as KI-491, KI-492 and KI-493 | Holds |
 | [zone-outage-test-under-starvation](../zone-outage-test-under-starvation.md) | 2027-01-10 | Untraced; the test is unchanged | Holds |
+| [leads-of-the-first-fixes](../leads-of-the-first-fixes.md) | 2027-01-10 | None of these is a confirmed bug; each is where the next testers should aim | Holds |

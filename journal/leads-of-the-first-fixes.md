@@ -1,0 +1,20 @@
+# Leads and untested areas after the first fixes of 0.4.1
+
+Topic: verification. Date: 2027-01-10. Result: None of these is a confirmed bug; each is where the next testers should aim.
+
+Independent testers (models) tried to break each family's fix. The second fixes, which answer their finds, have had no tester: the restore plan's postponed truncations, health's witness reports, the iterators' page cache,
+the outcomes' budget, the limits of owner groups, the small volume's margin, the upload limiter and the backup's start.
+
+| Area | Lead | Evidence |
+|---|---|---|
+| Consumers | `SlotProgress` may pass a log that is created, filled and deleted before an expiry reaches the partition that it asks | Reading |
+| Consumers | A long restore may expire a restored consumer with the same cap, and exit with 1 | Reading |
+| Groups | `stopServing` and `close` may see half a batch after `abortCallbacks` | Reading |
+| Groups | A failover took 16 to 17 s at round trips of 600 to 850 ms. Consumer groups of mixed releases have not run | One sweep |
+| `trust-disks` | Beside a witness that refuses the join's read, it may print "0 remain blocked". A dead trusted node may block the collection of orphans | Reading |
+| Frames | After a pause of 128 senders, another client completed one append of 300 KiB in 8 s, against 98 in 0.4.0 | One run |
+| Frames | With 16 slow senders, nodes logged 157 and 300 disconnects, against 0 and 43. With eight large senders, throughput was 11 to 25% lower | Busy machine |
+| Long names | Three of ten rounds of the script had 5 to 1,959 failed opens | One run |
+| Client | `SharedFuture` overrides neither `completeAsync` nor `obtrudeValue`. Read-ahead ignores the overhead of tiny records. An unclosed iterator keeps its charge | Reading |
+| Backup | `mergeUploads` has no limit of entries, and a slowly delivered response has no total timeout | Reading |
+| Full volumes | Full nodes of 0.4.0 beside new ones, and five zones | Not run |
