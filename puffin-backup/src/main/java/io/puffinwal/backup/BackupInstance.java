@@ -94,7 +94,12 @@ public final class BackupInstance implements AutoCloseable {
     this.cluster = cluster;
     interval = settings.interval();
     receipts = new ReceiptWriter(store, timeline);
-    probe = new StoreProbe(store, interval.multipliedBy(2));
+    probe =
+        new StoreProbe(
+            store,
+            interval.multipliedBy(2),
+            TimelineOpener.computePollTimeout(settings),
+            System::nanoTime);
     compactions =
         new CompactionScheduler(
             store, timeline, settings.retention(), assignments::containsKey, this::endTimeline);

@@ -11,6 +11,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.ownership.ConsumerGroup;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
@@ -43,6 +44,10 @@ final class TimelineOpener {
 
   static String getSnapshotConsumerName(Timeline timeline) {
     return listConsumerNames(timeline.id()).getLast();
+  }
+
+  static Duration computePollTimeout(BackupSettings settings) {
+    return settings.interval().multipliedBy(POLL_TIMEOUT_INTERVAL_COUNT);
   }
 
   /** Returns true for a consumer of any backup, which a restored cluster must not have. */
@@ -86,8 +91,32 @@ final class TimelineOpener {
     Timeline timeline = Timeline.readTimeline(store, number);
     checkSource(store, timeline, clusterId, settings);
     checkRegistrations(client, store, timeline);
-    timeline.deleteCandidate(store);
+    removeObsoleteCandidate(client, store, timeline);
     return new OpenTimeline(timeline, openConsumers(client, store, timeline, settings));
+  }
+
+  /** A candidate with another id than the published {@code timeline} can never be published. */
+  private static void removeObsoleteCandidate(
+      PuffinClient client, ObjectStore store, Timeline timeline) throws IOException {
+    Timeline candidate = timeline.findCandidate(store);
+    if (candidate == null) {
+      return;
+    }
+    if (candidate.id().equals(timeline.id())) {
+      candidate.deleteCandidate(store);
+      return;
+    }
+    try {
+      withdrawCandidate(client, store, candidate);
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof RequestRefusedException refusal)) {
+        throw e;
+      }
+      LOG.warn(
+          "The consumers of an interrupted start hold records until an administrator runs 'puffin consumer drop': consumers={} cause={}",
+          listConsumerNames(candidate.id()),
+          refusal.getMessage());
+    }
   }
 
   /**
@@ -150,7 +179,7 @@ final class TimelineOpener {
       logs =
           ConsumerGroup.createBuilder(client, getLogConsumerName(timeline), timeline.logPrefix())
               .setOptions(options)
-              .setPollTimeout(settings.interval().multipliedBy(POLL_TIMEOUT_INTERVAL_COUNT))
+              .setPollTimeout(computePollTimeout(settings))
               .joinGroup()
               .join();
       dropEarlierConsumers(client, store, timeline);

@@ -209,6 +209,56 @@ class BackupInstanceTest {
   }
 
   @Test
+  void startDropsTheConsumersOfACandidateWhoseTimelineHasAnotherId() throws Exception {
+    failStartAtTimelineWrite(1);
+    new Timeline(
+            1,
+            UUID.randomUUID(),
+            cluster.getClusterId(),
+            "ledger/",
+            BackupSettings.DEFAULT_SNAPSHOT_PREFIX,
+            8,
+            16)
+        .createTimeline(store);
+
+    BackupInstance next = startInstance("ledger/", null);
+
+    assertThat(client.listConsumers().join())
+        .map(ConsumerInfo::name)
+        .isEqualTo(next.getConsumerNames());
+    assertThat(store.listObjects("candidates/", "")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-532: only a start with the same prefixes finds the candidate",
+      withExceptions = AssertionError.class)
+  void startWithAnotherPrefixDropsTheConsumersOfAnInterruptedStart() throws Exception {
+    failStartAtTimelineWrite(1);
+
+    BackupInstance next = startInstance("other/", null);
+
+    assertThat(client.listConsumers().join())
+        .map(ConsumerInfo::name)
+        .isEqualTo(next.getConsumerNames());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-532: a start drops the earlier consumers before it writes its timeline",
+      withExceptions = AssertionError.class)
+  void startThatCannotWriteItsTimelineKeepsTheEarlierConsumers() throws Exception {
+    BackupInstance first = startInstance("ledger/", null);
+    first.close();
+
+    failStartAtTimelineWrite(2);
+
+    assertThat(client.listConsumers().join())
+        .map(ConsumerInfo::name)
+        .containsAll(first.getConsumerNames());
+  }
+
+  @Test
   void startThatLosesItsTimelineNumberDropsItsConsumers() throws Exception {
     var winner =
         new Timeline(1, UUID.randomUUID(), cluster.getClusterId(), "other/", "_snapshots/", 8, 16);
@@ -437,6 +487,14 @@ class BackupInstanceTest {
     return (PuffinClient)
         Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {PuffinClient.class}, refuseOneCall);
+  }
+
+  private void failStartAtTimelineWrite(int timelineNumber) {
+    store.beforeCreation = key -> store.isDown = key.startsWith("timelines/");
+    assertThatThrownBy(() -> startInstance("ledger/", timelineNumber))
+        .isInstanceOf(IOException.class);
+    store.beforeCreation = _ -> {};
+    store.isDown = false;
   }
 
   private void restoreStore(Map<String, byte[]> objects) {

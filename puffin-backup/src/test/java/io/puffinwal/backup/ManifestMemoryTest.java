@@ -15,12 +15,17 @@ import io.puffinwal.backup.read.Catalog;
 import io.puffinwal.backup.store.ObjectStore;
 import io.puffinwal.backup.upload.ShardUploader;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +67,37 @@ class ManifestMemoryTest extends ShardFixture {
     assertThat(Catalog.listRuns(target).runs())
         .containsExactly(
             new RunId(RunId.BASE, uploadNumber - 1), new RunId(uploadNumber, uploadNumber));
+  }
+
+  @Test
+  void takeoverHoldsItsPermitForManifestReadsButNotForListings() throws Exception {
+    var permits = new Semaphore(1);
+    Set<Integer> permitCountsAtListings = ConcurrentHashMap.newKeySet();
+    Set<Integer> permitCountsAtReads = ConcurrentHashMap.newKeySet();
+    var target = new Shard(new MemoryStore(), timeline, 0);
+    timeline.createTimeline(target.store());
+    new ShardUploader(target, new ModelCluster(new Random(1))).uploadEvents(List.of());
+    InvocationHandler recordPermitCount =
+        (_, method, arguments) -> {
+          if (method.getName().startsWith("list")) {
+            permitCountsAtListings.add(permits.availablePermits());
+          } else if (method.getName().startsWith("read")) {
+            permitCountsAtReads.add(permits.availablePermits());
+          }
+          return method.invoke(target.store(), arguments);
+        };
+    var recordingStore =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, recordPermitCount);
+
+    new ShardUploader(
+            new Shard(recordingStore, timeline, 0), new ModelCluster(new Random(1)), permits)
+        .uploadEvents(List.of());
+
+    assertThat(permitCountsAtListings).containsExactly(1);
+    assertThat(permitCountsAtReads).contains(0);
+    assertThat(permits.availablePermits()).isOne();
   }
 
   @Test

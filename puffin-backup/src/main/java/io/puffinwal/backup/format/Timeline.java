@@ -1,5 +1,6 @@
 package io.puffinwal.backup.format;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toCollection;
 
 import io.puffinwal.backup.store.DamagedObjectException;
@@ -106,11 +107,16 @@ public record Timeline(
    */
   public Timeline createCandidate(ObjectStore store) throws IOException {
     store.createObject(getCandidateKey(), Envelope.encodeObject(encodeContent(), new Encoder()));
+    // Another start may have published or withdrawn it. Only one id can be published.
+    return requireNonNullElse(findCandidate(store), this);
+  }
+
+  /** Returns the intact candidate with this timeline's number, cluster and prefixes, or null. */
+  public @Nullable Timeline findCandidate(ObjectStore store) throws IOException {
     try {
       return readObject(store, getCandidateKey(), number);
     } catch (DamagedObjectException e) {
-      // Another start has published or withdrawn it. Only one id can be published.
-      return this;
+      return null;
     }
   }
 
