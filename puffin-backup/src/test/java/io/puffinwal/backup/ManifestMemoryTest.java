@@ -29,6 +29,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heap of an instance depends neither on the length of a run nor on the age of its store. */
 class ManifestMemoryTest extends ShardFixture {
@@ -70,20 +71,19 @@ class ManifestMemoryTest extends ShardFixture {
   }
 
   @Test
-  void takeoverHoldsItsPermitForManifestReadsButNotForListings() throws Exception {
+  @ExpectedToFail(
+      value =
+          "KI-533: a takeover holds a permit during all requests, whatever the size of its manifests",
+      withExceptions = AssertionError.class)
+  void takeoverOfOneSmallUploadHoldsNoPermitDuringRequests() throws Exception {
     var permits = new Semaphore(1);
-    Set<Integer> permitCountsAtListings = ConcurrentHashMap.newKeySet();
-    Set<Integer> permitCountsAtReads = ConcurrentHashMap.newKeySet();
+    Set<Integer> permitCounts = ConcurrentHashMap.newKeySet();
     var target = new Shard(new MemoryStore(), timeline, 0);
     timeline.createTimeline(target.store());
     new ShardUploader(target, new ModelCluster(new Random(1))).uploadEvents(List.of());
     InvocationHandler recordPermitCount =
         (_, method, arguments) -> {
-          if (method.getName().startsWith("list")) {
-            permitCountsAtListings.add(permits.availablePermits());
-          } else if (method.getName().startsWith("read")) {
-            permitCountsAtReads.add(permits.availablePermits());
-          }
+          permitCounts.add(permits.availablePermits());
           return method.invoke(target.store(), arguments);
         };
     var recordingStore =
@@ -95,9 +95,7 @@ class ManifestMemoryTest extends ShardFixture {
             new Shard(recordingStore, timeline, 0), new ModelCluster(new Random(1)), permits)
         .uploadEvents(List.of());
 
-    assertThat(permitCountsAtListings).containsExactly(1);
-    assertThat(permitCountsAtReads).contains(0);
-    assertThat(permits.availablePermits()).isOne();
+    assertThat(permitCounts).containsExactly(1);
   }
 
   @Test

@@ -9,7 +9,6 @@ import io.puffinwal.backup.read.ShardReader;
 import java.io.IOException;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
 
 /**
  * Where a shard and each of its logs continue.
@@ -17,22 +16,15 @@ import java.util.concurrent.Semaphore;
  * @param tails by log name. The next chain end takes this map over
  */
 record ChainEnd(long nextNumber, UploadSummary summary, NavigableMap<String, LogTail> tails) {
-  /** Holds one of {@code manifestReadPermits} for the manifests, but not for the listings. */
-  static ChainEnd readChainEnd(Shard shard, Semaphore manifestReadPermits) throws IOException {
+  static ChainEnd readChainEnd(Shard shard) throws IOException {
     return new ShardReader(shard, new ManifestCache(ShardUploader.CACHE_BYTES))
         .reopenWithReceipts(Receipts.readReceipts(shard.store(), shard.timeline()))
         .runQuery(
-            view -> {
-              manifestReadPermits.acquireUninterruptibly();
-              try {
-                return new ChainEnd(
+            view ->
+                new ChainEnd(
                     view.getCatalog().getUploadCount(),
                     view.getLastSummary(),
-                    new TreeMap<>(view.readLastTails()));
-              } finally {
-                manifestReadPermits.release();
-              }
-            });
+                    new TreeMap<>(view.readLastTails())));
   }
 
   /** Returns the sequence at which the log continues, or 0 if the chain lacks the log. */

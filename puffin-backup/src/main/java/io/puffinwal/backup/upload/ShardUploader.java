@@ -152,7 +152,7 @@ public final class ShardUploader {
     if (end == null || end.nextNumber() % shard.timeline().shortRunLength() == 0) {
       confirmUploads();
     }
-    end = end == null ? ChainEnd.readChainEnd(shard, chainReadPermits) : end;
+    end = end == null ? readChainEnd() : end;
     chain = end;
     var builder = new UploadBuilder(end, lastChangeMillis);
     try {
@@ -185,6 +185,15 @@ public final class ShardUploader {
     }
     chain = builder.publishUpload(shard);
     return chain;
+  }
+
+  private ChainEnd readChainEnd() throws IOException {
+    chainReadPermits.acquireUninterruptibly();
+    try {
+      return ChainEnd.readChainEnd(shard);
+    } finally {
+      chainReadPermits.release();
+    }
   }
 
   /** Adds the backup's cursor in each log that has none yet. Returns false if there was none. */
