@@ -10,4 +10,4 @@ An independent tester (a model) found it: find 3 of the upload tests of 0.4.1, `
 
 **Open.** A start with other prefixes does not find the candidate. A start that cannot write `timelines/N` keeps its consumers, because the write may have succeeded, and it has already dropped the earlier ones. No fix was attempted: another order of the steps would let a refused start leave a timeline again.
 
-**Test.** `BackupInstanceTest.startDropsTheConsumersOfACandidateWhoseTimelineHasAnotherId`, and the two expected failures after it.
+**Test.** `BackupInstanceTest.startDropsTheConsumersOfACandidateWhoseTimelineHasAnotherId`, and the two expected failures after it. The script exits with 0 for its cases `killed-then-0.4.0` and `killed-late-start`. Its other three cases are the open ones.
