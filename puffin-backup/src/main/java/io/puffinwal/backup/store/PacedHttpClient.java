@@ -24,7 +24,11 @@ final class PacedHttpClient implements SdkHttpClient {
 
   private final SdkHttpClient delegate;
   private final long stallTimeoutNanos;
-  private final UploadLimiter limiter = new UploadLimiter();
+  private final UploadLimiter regularLimiter = new UploadLimiter();
+
+  /** Bodies above the initial limit, such as merged runs, must not block the regular uploads. */
+  private final UploadLimiter oversizedLimiter = new UploadLimiter();
+
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().daemon().name("puffin-backup-stall-timer").factory());
@@ -74,6 +78,8 @@ final class PacedHttpClient implements SdkHttpClient {
 
     @Override
     public HttpExecuteResponse call() throws IOException {
+      UploadLimiter limiter =
+          sizeBytes > UploadLimiter.INITIAL_LIMIT_BYTES ? oversizedLimiter : regularLimiter;
       UploadLimiter.Permit permit;
       try {
         permit = limiter.acquirePermit(sizeBytes);
