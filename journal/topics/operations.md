@@ -79,3 +79,4 @@
 | [node-check-passed-wrong-zone](../node-check-passed-wrong-zone.md) | 2027-01-10 | The check compares the zone with the node's copy of the cluster state | Holds |
 | [rollback-without-quotas-unhealthy](../rollback-without-quotas-unhealthy.md) | 2027-01-10 | The guide and the error name the end marker | Holds |
 | [shared-root-authority](../shared-root-authority.md) | 2027-01-10 | A node also refuses a trusted certificate that one of the other file has signed | Holds |
+| [backup-obsolete-candidate](../backup-obsolete-candidate.md) | 2027-01-10 | Partly fixed: a start drops the consumers of an obsolete candidate, and the other cases are KI-532 | Holds |

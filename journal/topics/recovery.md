@@ -83,3 +83,7 @@
 | [restore-truncation-without-snapshot](../restore-truncation-without-snapshot.md) | 2027-01-10 | The plan postpones such a truncation, and compares each log with its restored snapshot. KI-421 and KI-436 stay open, and a restore names their logs | Holds |
 | [stale-writer-after-a-lost-open](../stale-writer-after-a-lost-open.md) | 2027-01-10 | Nodes accept its appends until it receives the cluster state. KI-488 is open | Holds |
 | [truncation-after-lost-batch-entry](../truncation-after-lost-batch-entry.md) | 2027-01-10 | Fixed. Once a disk has been given up, a truncation among earlier owners' records reads the record at its point (was KI-240) | Holds |
+| [backup-limiter-after-outage](../backup-limiter-after-outage.md) | 2027-01-10 | Fixed for up to 8 connections: resets no longer reduce the limit, and slow uploads restore concurrency | Holds |
+| [backup-merge-blocks-uploads](../backup-merge-blocks-uploads.md) | 2027-01-10 | Fixed: bodies above 16 MiB have their own limiter | Holds |
+| [backup-slow-probe](../backup-slow-probe.md) | 2027-01-10 | Fixed: a probe causes a poll timeout only after 10 s or more | Holds |
+| [backup-takeover-permits](../backup-takeover-permits.md) | 2027-01-10 | Open as KI-533: narrowing the permit gained too little | Holds |
