@@ -17,11 +17,13 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import connections
+import links
 
 SIGNALS = {"pause": signal.SIGSTOP, "kill": signal.SIGKILL, "stop": signal.SIGTERM}
-IO_KINDS = ("slow-disk", "slow-node", "slow-path", "narrow-path")
-KINDS = (*SIGNALS, *IO_KINDS, "starve", "add", "replace", "storm", "external")
-SLOW_DISK_SETTINGS = "50000 0 0 0 0"
+IO_KINDS = ("slow-disk", "slow-node", "slow-path", "narrow-path", "slow-sockets")
+KINDS = (*SIGNALS, *IO_KINDS, "narrow-node", "starve", "add", "replace", "storm", "external")
+SERVER_IO_SETTINGS = {"slow-disk": "50000 0 0 0 0 0", "slow-sockets": "0 0 0 0 0 150"}
+NARROW_NODE_LOAD_SHARE = 0.8
 SECONDS_PATTERN = r"\d+(?:\.\d+)?"
 # Only a script that sees all nodes can select one by its state.
 DYNAMIC_TARGET_PATTERN = r"busiest-[abc]|controller"
@@ -53,6 +55,10 @@ class Processes:
     def list_writer_pids(self, is_single_path: bool) -> set[int]:
         """With is_single_path, only one machine returns its writers."""
         return set()
+
+    def read_appended_bytes(self, node_id: str) -> float:
+        """Returns the bytes that the node has received from writers."""
+        raise NotImplementedError
 
     def send_signal(self, target: str, signal_number: int) -> None:
         pass
@@ -105,9 +111,11 @@ def validate_faults(
         if is_endless and fault.kind in ("stop", "starve", "storm"):
             parser.error(f"--fault {fault.kind} needs a duration")
         is_dynamic = re.fullmatch(DYNAMIC_TARGET_PATTERN, fault.target)
-        if not is_one_machine and (is_dynamic or is_endless or fault.kind in ("replace", "storm")):
+        if not is_one_machine and (is_dynamic or is_endless or fault.kind in ("replace", "storm", "narrow-node")):
             parser.error("on several machines, --fault needs a fixed target and a duration, "
-                         "and cannot be replace or storm")
+                         "and cannot be replace, storm or narrow-node")
+        if fault.kind == "narrow-node" and not (node_number or is_dynamic):
+            parser.error(f"--fault narrow-node has the target {fault.target}; expected a node")
         if is_one_machine and fault.kind == "add":
             parser.error("--fault add needs bench/run-machine")
 
@@ -145,9 +153,9 @@ def sleep_until(epoch_seconds: float) -> None:
 
 def plan_io_fault(fault: Fault, processes: Processes, start_time: float) -> dict[int, str]:
     """Returns the settings for io-faults.c by pid, shortly before the fault starts."""
-    if fault.kind == "slow-disk":
+    if fault.kind in SERVER_IO_SETTINGS:
         sleep_until(start_time + fault.start_second)
-        return dict.fromkeys(processes.list_pids(fault.target), SLOW_DISK_SETTINGS)
+        return dict.fromkeys(processes.list_pids(fault.target), SERVER_IO_SETTINGS[fault.kind])
     sleep_until(start_time + fault.start_second - 1)
     pids = processes.list_writer_pids(fault.kind != "slow-node")
     earlier = connections.sample_sent_bytes(pids)
@@ -157,8 +165,17 @@ def plan_io_fault(fault: Fault, processes: Processes, start_time: float) -> dict
     if not paths:
         return {}
     busiest_pid, port = max(paths, key=lambda path: path_bytes[path])
-    settings = f"0 {port} 0 20000000 0" if fault.kind == "narrow-path" else f"0 {port} 15000 0 0"
+    settings = f"0 {port} 0 20000000 0 0" if fault.kind == "narrow-path" else f"0 {port} 15000 0 0 0"
     return dict.fromkeys(pids if fault.kind == "slow-node" else [busiest_pid], settings)
+
+
+def narrow_node(fault: Fault, processes: Processes, start_time: float) -> None:
+    """At the fault's start, limits the node's ingress to a share of its load until then."""
+    first_time, first_bytes = time.time(), processes.read_appended_bytes(fault.target)
+    sleep_until(max(first_time + 0.5, start_time + fault.start_second))
+    load = (processes.read_appended_bytes(fault.target) - first_bytes) / (time.time() - first_time)
+    links.limit_ports(processes.list_ports(fault.target), max(1 << 20, int(NARROW_NODE_LOAD_SHARE * load)))
+    print(f"{fault.target} was limited at a load of {load / 1e6:.0f} MB/s")
 
 
 def starve_processes(fault: Fault, processes: Processes, start_time: float) -> None:
@@ -176,6 +193,8 @@ def run_fault(fault: Fault, processes: Processes, start_time: float, directory: 
     sleep_until(start_time + fault.start_second - 1)
     fault = replace(fault, target=processes.resolve_target(fault.target))
     settings_by_pid = plan_io_fault(fault, processes, start_time) if fault.kind in IO_KINDS else {}
+    if fault.kind == "narrow-node":
+        narrow_node(fault, processes, start_time)
     sleep_until(start_time + fault.start_second)
     for pid, settings in settings_by_pid.items():
         (directory / str(pid)).write_text(settings)
@@ -194,7 +213,9 @@ def run_fault(fault: Fault, processes: Processes, start_time: float, directory: 
     sleep_until(start_time + fault.end_second)
     for pid in settings_by_pid:
         (directory / str(pid)).unlink()
-    if fault.kind == "pause":
+    if fault.kind == "narrow-node":
+        links.remove_limits()
+    elif fault.kind == "pause":
         processes.send_signal(fault.target, signal.SIGCONT)
     elif fault.kind in SIGNALS:
         processes.restart_servers(fault.target)

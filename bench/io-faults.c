@@ -1,11 +1,12 @@
-// An LD_PRELOAD library that slows one process's disk, or its connections to one port. The fault
-// lasts while the file $IO_FAULT_DIRECTORY/PID holds five integers:
+// An LD_PRELOAD library that slows one process's disk, its sockets, or its connections to one port.
+// The fault lasts while the file $IO_FAULT_DIRECTORY/PID holds six integers:
 //
 //   DISK_DELAY_MICROS  added to every O_DSYNC write, fsync and fdatasync
 //   PORT               selects the TCP connections to this port for the next two
 //   SEND_DELAY_MICROS  added to the bytes that the process sends, without blocking it
 //   BYTES_PER_SECOND   the limit of each connection, or 0
 //   DISK_BYTES_PER_SECOND  the limit of all O_DSYNC writes together, or 0
+//   SEND_CPU_MICROS    the CPU time that is added to every write to a socket
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <dlfcn.h>
@@ -44,7 +45,7 @@ static struct {
 } connections[MAX_DESCRIPTOR_COUNT];
 
 static atomic_uint disk_delay_micros, fault_port, send_delay_micros, bytes_per_second;
-static atomic_uint disk_bytes_per_second;
+static atomic_uint disk_bytes_per_second, send_cpu_micros;
 static atomic_llong disk_idle_nanos;  // When the disk will have finished its accepted writes.
 static pthread_mutex_t queue_mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_cond_t queue_condition = PTHREAD_COND_INITIALIZER;
@@ -61,11 +62,12 @@ static void *reload_fault(void *unused) {
   char path[PATH_MAX];
   snprintf(path, sizeof path, "%s/%d", getenv("IO_FAULT_DIRECTORY"), getpid());
   for (;; usleep(RELOAD_INTERVAL_MICROS)) {
-    unsigned values[5] = {0};
+    unsigned values[6] = {0};
     FILE *file = fopen(path, "re");
     if (file) {
-      int count = fscanf(file, "%u %u %u %u %u", values, values + 1, values + 2, values + 3, values + 4);
-      if (count != 5) values[1] = values[4] = 0;
+      int count = fscanf(file, "%u %u %u %u %u %u", values, values + 1, values + 2, values + 3, values + 4,
+                         values + 5);
+      if (count != 6) values[1] = values[4] = values[5] = 0;
       fclose(file);
     }
     disk_delay_micros = values[0];
@@ -73,6 +75,7 @@ static void *reload_fault(void *unused) {
     send_delay_micros = values[2];
     bytes_per_second = values[3];
     disk_bytes_per_second = values[4];
+    send_cpu_micros = values[5];
   }
   return unused;
 }
@@ -111,8 +114,22 @@ __attribute__((constructor)) static void start_threads(void) {
   }
 }
 
+static long long get_monotonic_nanos(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1000000000LL + time.tv_nsec;
+}
+
+static void consume_send_cpu(int descriptor) {
+  int type;
+  if (!send_cpu_micros || getsockopt(descriptor, SOL_SOCKET, SO_TYPE, &type, &(socklen_t){sizeof type})) return;
+  long long end_nanos = get_monotonic_nanos() + 1000LL * send_cpu_micros;
+  while (get_monotonic_nanos() < end_nanos) {}
+}
+
 // Applies the connection's limit. Returns true if its next bytes must pass through the queue.
 static int prepare_send(int descriptor) {
+  consume_send_cpu(descriptor);
   if (descriptor < 0 || descriptor >= MAX_DESCRIPTOR_COUNT || !connections[descriptor].port) return 0;
   int is_selected = connections[descriptor].port == (int)fault_port;
   unsigned limit = is_selected ? bytes_per_second : 0;
@@ -153,14 +170,12 @@ static ssize_t queue_buffers(int descriptor, const struct iovec *buffers, int bu
 static void delay_disk_write(int descriptor, size_t byte_count) {
   unsigned limit = disk_bytes_per_second;
   if (!(disk_delay_micros || limit) || !(fcntl(descriptor, F_GETFL) & O_DSYNC)) return;
-  struct timespec time;
-  clock_gettime(CLOCK_MONOTONIC, &time);
-  long long now_nanos = time.tv_sec * 1000000000LL + time.tv_nsec, idle_nanos = disk_idle_nanos, due_nanos;
+  long long now_nanos = get_monotonic_nanos(), idle_nanos = disk_idle_nanos, due_nanos;
   do {
     due_nanos = (idle_nanos > now_nanos ? idle_nanos : now_nanos) + (limit ? byte_count * 1000000000LL / limit : 0);
   } while (!atomic_compare_exchange_weak(&disk_idle_nanos, &idle_nanos, due_nanos));
   due_nanos += 1000LL * disk_delay_micros;
-  time = (struct timespec){due_nanos / 1000000000, due_nanos % 1000000000};
+  struct timespec time = {due_nanos / 1000000000, due_nanos % 1000000000};
   while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL) == EINTR) {}
 }
 

@@ -14,6 +14,7 @@ from datetime import datetime
 from pathlib import Path
 
 import faults
+import links
 import report
 import system_usage
 from local_bookies import LocalBookies
@@ -39,7 +40,8 @@ def parse_options(arguments: list[str]) -> tuple[argparse.Namespace, list[str]]:
         if options.measure_recovery:
             parser.error("--measure-recovery needs --system puffin")
         for fault in options.fault:
-            if fault.kind in ("replace", "storm") or not re.fullmatch(r"(busiest-)?[abc]\d*", fault.target):
+            is_bookie_target = re.fullmatch(r"(busiest-)?[abc]\d*", fault.target)
+            if fault.kind in ("replace", "storm", "narrow-node") or not is_bookie_target:
                 parser.error(f"--fault {fault.kind}:{fault.target} needs --system puffin")
     return options, run_flags
 
@@ -138,5 +140,7 @@ def run_benchmark(options: argparse.Namespace, run_flags: list[str], directory: 
 
 def run_measurement(arguments: list[str]) -> int:
     options, run_flags = parse_options(arguments)
+    if any(fault.kind == "narrow-node" for fault in options.fault):
+        links.enter_network_namespace()
     with tempfile.TemporaryDirectory(prefix="puffin-bench.") as directory:
         return run_benchmark(options, run_flags, Path(directory))

@@ -5,11 +5,9 @@ overload. --limit network needs `unshare`, `ip` and `tc`.
 """
 
 import argparse
-import os
 import statistics
-import subprocess
-import sys
 
+import links
 import report
 import stress
 from local_cluster import Cluster, create_parser
@@ -17,7 +15,6 @@ from local_cluster import Cluster, create_parser
 LIMIT_BYTES_PER_SECOND = 25_000_000
 NORMAL_SHARE = 0.5
 START_SECOND = 10
-NAMESPACE_VARIABLE = "PUFFIN_BENCH_HAS_NAMESPACE"
 LOAD_FLAGS = (
     "--processes 3 --logs 3000 --set truncation.retention=2s --set truncation.interval=3s"
     " --set finalCheck.logFraction=0.1"
@@ -70,11 +67,8 @@ def run_measurement(arguments: list[str]) -> int | None:
     parser.add_argument("--recovery-seconds", type=int, default=30)
     parser.add_argument("--node-capacity", default="512MiB")
     options = parser.parse_args(arguments)
-    if options.limit == "network" and NAMESPACE_VARIABLE not in os.environ:
-        command = ["unshare", "--net", "--map-root-user", sys.executable, *sys.argv]
-        return subprocess.call(command, env=os.environ | {NAMESPACE_VARIABLE: "1"})
     if options.limit == "network":
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        links.enter_network_namespace()
     flags = ["--nodes-per-zone", 2, "--node-capacity", options.node_capacity]
     # Six optimizing compilers would take the limited cores for minutes.
     jvm_options = f"-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount={options.cores} -XX:MaxRAM=2g"
@@ -84,7 +78,7 @@ def run_measurement(arguments: list[str]) -> int | None:
         elif options.limit == "disk":
             stress.limit_disks(cluster, LIMIT_BYTES_PER_SECOND)
         else:
-            stress.limit_links(cluster, LIMIT_BYTES_PER_SECOND)
+            links.limit_ports([node["port"] for node in cluster.nodes.values()], LIMIT_BYTES_PER_SECOND)
         capacity = options.capacity or measure_capacity(cluster)
         print(f"capacity={capacity}", flush=True)
         if options.seconds:

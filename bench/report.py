@@ -1,6 +1,7 @@
 """Merges result files and formats a short summary."""
 
 import json
+import os
 import subprocess
 from collections.abc import Iterable
 from pathlib import Path
@@ -36,10 +37,13 @@ NUMBER_FIELDS = {
 }
 
 
-def merge_results(directory: Path, phase_starts: Iterable[int], *flags: str) -> Result:
+def merge_results(
+    directory: Path, phase_starts: Iterable[int], *flags: str, heap_size: str = "2g"
+) -> Result:
     command = [PUFFIN, "bench", "merge", str(directory), "--output=json", "--seconds", *flags]
     command += [f"--phase-start={second}" for second in phase_starts]
-    process = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
+    environment = os.environ | {"PUFFIN_JAVA_OPTS": f"-Xmx{heap_size}"}
+    process = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True, check=False)
     if not process.stdout:
         raise SystemExit(process.returncode)
     return json.loads(process.stdout)

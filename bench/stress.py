@@ -71,7 +71,7 @@ def start_stress_cluster(
 def limit_disks(cluster: Cluster, bytes_per_second: int) -> None:
     for node in cluster.nodes.values():
         path = Path(cluster.environment["IO_FAULT_DIRECTORY"], str(node["pid"]))
-        path.write_text(f"{DISK_LATENCY_MICROS} 0 0 0 {bytes_per_second}")
+        path.write_text(f"{DISK_LATENCY_MICROS} 0 0 0 {bytes_per_second} 0")
 
 
 def limit_cores(cluster: Cluster, core_count: int) -> None:
@@ -82,18 +82,6 @@ def limit_cores(cluster: Cluster, core_count: int) -> None:
         command = ["taskset", "--all-tasks", "--cpu-list", "--pid", core_list, str(node["pid"])]
         subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
     os.sched_setaffinity(0, cores[:-core_count] or cores)
-
-
-def limit_links(cluster: Cluster, bytes_per_second: int) -> None:
-    """Limits what is sent to each node's port. Needs a network namespace of its own."""
-    commands = ["qdisc add dev lo root handle 1: htb"]
-    for number, node in enumerate(cluster.nodes.values(), 1):
-        commands += [
-            f"class add dev lo parent 1: classid 1:{number} htb rate {bytes_per_second}bps quantum 65536",
-            f"qdisc add dev lo parent 1:{number} bfifo limit {bytes_per_second // 50}",
-            f"filter add dev lo protocol ip u32 match ip dport {node['port']} 0xffff flowid 1:{number}",
-        ]
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
 def count_conditions(cluster: Cluster) -> Counter[str]:
