@@ -17,7 +17,10 @@ public record Release(String version, int maxFeatureLevel) {
   /** From this level on, nodes and clients use the formats that release 0.3.1 cannot read. */
   public static final int RELEASE_040_FEATURE_LEVEL = 6;
 
-  public static final Release CURRENT = new Release("0.4.1", RELEASE_040_FEATURE_LEVEL);
+  /** From this level on, nodes and clients use the formats that release 0.4.0 cannot read. */
+  public static final int RELEASE_041_FEATURE_LEVEL = 7;
+
+  public static final Release CURRENT = new Release("0.4.1", RELEASE_041_FEATURE_LEVEL);
 
   /** The release of a node that has not started since it was registered or migrated. */
   public static final Release UNKNOWN = new Release("unknown", 0);
