@@ -66,9 +66,8 @@ final class LogHost<S extends LogState> implements Worker.Factory {
 
   final LongAdder replayedPageCount = new LongAdder();
   final LongAdder takeoverCount = new LongAdder();
-  final LongAdder failureCount = new LongAdder();
   final LongAdder snapshotCount = new LongAdder();
-  final LongAdder snapshotFailureCount = new LongAdder();
+  final FailureRecorder failures = new FailureRecorder();
 
   private final StoreCaller storeCaller;
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.ownership.GroupFailure.Operation;
 import io.puffinwal.ownership.internal.group.Worker;
 import io.puffinwal.ownership.internal.io.SerialExecutor;
 import io.puffinwal.ownership.internal.io.TaskScope;
@@ -116,14 +117,15 @@ final class LogWorker<S extends LogState> implements Worker {
   }
 
   private void abandonState(Executor executor) {
-    SnapshotScheduler<S> scheduler = snapshots;
-    if (scheduler != null) {
-      scheduler.handleCallbackTimeout();
-    }
-    handleFailure(
+    var timeout =
         new TimeoutException(
             "A callback has blocked, or the callback executor has no thread: log=%s callbackTimeout=%s"
-                .formatted(logName, host.settings.callbackTimeout())));
+                .formatted(logName, host.settings.callbackTimeout()));
+    SnapshotScheduler<S> scheduler = snapshots;
+    if (scheduler != null) {
+      scheduler.handleCallbackTimeout(timeout);
+    }
+    handleFailure(timeout);
     ServedLog<S> served = servedLog;
     if (served != null) {
       served.abandonCalls(executor);
@@ -185,7 +187,8 @@ final class LogWorker<S extends LogState> implements Worker {
     }
     end(
         () -> {
-          host.failureCount.increment();
+          host.failures.recordFailure(
+              servedLog == null ? Operation.LOAD : Operation.SERVING, logName, cause);
           listener.handleFailure(cause);
         });
   }

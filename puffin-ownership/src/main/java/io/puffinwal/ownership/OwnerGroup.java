@@ -145,9 +145,14 @@ public final class OwnerGroup<S extends LogState> implements AutoCloseable {
         host.servedLogByName.size(),
         membership.getStatus().standbyCount(),
         host.takeoverCount.sum(),
-        host.failureCount.sum(),
+        host.failures.getStateFailureCount(),
         host.snapshotCount.sum(),
-        host.snapshotFailureCount.sum());
+        host.failures.getSnapshotFailureCount());
+  }
+
+  /** Returns the last 64 failures that the metrics have counted, oldest first. Performs no I/O. */
+  public List<GroupFailure> listRecentFailures() {
+    return host.failures.listRecentFailures();
   }
 
   /**

@@ -3,6 +3,7 @@ package io.puffinwal.ownership;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.ownership.GroupFailure.Operation;
 import io.puffinwal.ownership.internal.io.TaskLimiter;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.time.Duration;
@@ -86,13 +87,13 @@ final class SnapshotScheduler<S extends LogState> {
   }
 
   /** Reports that the running callback of the log has exceeded its timeout. Thread-safe. */
-  void handleCallbackTimeout() {
+  void handleCallbackTimeout(Throwable timeout) {
     if (isWriting) {
       LOG.error(
           "writeSnapshot has written nothing for the callback timeout, so the log is not truncated: log={} callbackTimeout={}",
           writer.getName(),
           host.settings.callbackTimeout());
-      host.snapshotFailureCount.increment();
+      host.failures.recordFailure(Operation.SNAPSHOT, writer.getName(), timeout);
       host.timedOutSnapshotLogs.add(writer.getName());
     }
   }
@@ -191,7 +192,7 @@ final class SnapshotScheduler<S extends LogState> {
   private void handleFailure(Throwable cause, long retryDelayNanos) {
     LOG.error(
         "Cannot save a snapshot, so the log is not truncated: log={}", writer.getName(), cause);
-    host.snapshotFailureCount.increment();
+    host.failures.recordFailure(Operation.SNAPSHOT, writer.getName(), cause);
     stop();
     scope.schedule(retryDelayNanos, this::allowNextSnapshot);
   }
@@ -225,7 +226,7 @@ final class SnapshotScheduler<S extends LogState> {
         writer.getName(),
         startSequence,
         cause);
-    host.snapshotFailureCount.increment();
+    host.failures.recordFailure(Operation.TRUNCATION, writer.getName(), cause);
     if (startSequence == trigger.getSavedEndSequence()) {
       scheduleTruncation(startSequence, RETRY_DELAY_NANOS);
     }

@@ -6,6 +6,7 @@ import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.ownership.GroupFailure;
 import io.puffinwal.simulation.ownership.CheckedState.StateMethod;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +76,11 @@ class GroupSnapshotTest extends GroupScenario {
 
     assertThat(simulation.oracle.countOwnerships()).isOne();
     assertThat(member.getGroup().getMetrics().snapshotFailureCount()).isOne();
+    assertThat(member.getGroup().listRecentFailures())
+        .singleElement()
+        .matches(failure -> failure.operation() == GroupFailure.Operation.SNAPSHOT)
+        .matches(failure -> failure.logName().equals(LOG_NAME))
+        .matches(failure -> failure.cause() instanceof OutOfMemoryError);
     assertThat(member.listServedLogs()).containsExactly(LOG_NAME);
     member.isFailing = (_, _) -> false;
   }

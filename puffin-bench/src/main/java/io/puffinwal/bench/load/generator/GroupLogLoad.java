@@ -2,12 +2,14 @@ package io.puffinwal.bench.load.generator;
 
 import io.puffinwal.bench.load.result.Counter;
 import io.puffinwal.bench.load.result.Latency;
+import io.puffinwal.bench.load.result.MeasurementBuffer;
 import io.puffinwal.bench.load.result.ResultLine;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.ownership.NotOwnerException;
 import io.puffinwal.ownership.OwnerGroup;
+import io.puffinwal.ownership.RequestHandler;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
@@ -94,7 +96,7 @@ final class GroupLogLoad {
   boolean submitDueArrivals(long nowNanos) {
     for (; nextDue.getTimeNanos() <= nowNanos && !isRefused; nextDue.advanceCursor()) {
       if (pendingCount.incrementAndGet() <= member.workload.maxInFlightPerLog) {
-        submitRequest();
+        submitRequest(/* wasQueued= */ false);
       }
     }
     hasAllArrivals = nextDue.isExhausted();
@@ -148,8 +150,33 @@ final class GroupLogLoad {
     }
   }
 
-  private void submitRequest() {
-    var _ = group.submitRequest(logName, this::appendArrival).whenComplete(this::handleResponse);
+  /** {@code wasQueued} is true if the arrival has waited for a slot of the log's window. */
+  private void submitRequest(boolean wasQueued) {
+    RequestHandler<GroupLogState, Request> handler = this::appendArrival;
+    if (ThreadLocalRandom.current().nextInt(OwnedLog.SAMPLING_PERIOD) == 0) {
+      long submitNanos = run.clock().getNanos();
+      handler =
+          (state, log) -> {
+            recordWaits(submitNanos, wasQueued);
+            return appendArrival(state, log);
+          };
+    }
+    var _ = group.submitRequest(logName, handler).whenComplete(this::handleResponse);
+  }
+
+  /** Records the stages of the next arrival that precede its append. */
+  private void recordWaits(long submitNanos, boolean wasQueued) {
+    long scheduledNanos = nextUnsent.getTimeNanos();
+    long nowNanos = run.clock().getNanos();
+    if (!isMoved(scheduledNanos, nowNanos)) {
+      MeasurementBuffer buffer = member.results.getThreadBuffer();
+      buffer.recordSendWait(scheduledNanos, submitNanos, wasQueued);
+      buffer.recordMicros(Latency.HANDLER_WAIT, scheduledNanos, (nowNanos - submitNanos) / 1000, 1);
+    }
+  }
+
+  private boolean isMoved(long scheduledNanos, long nowNanos) {
+    return scheduledNanos < startNanos + MOVED_NANOS || nowNanos >= failureNanos;
   }
 
   private CompletableFuture<Request> appendArrival(
@@ -194,24 +221,25 @@ final class GroupLogLoad {
     ackedEndSequence = request.sequence + 1;
     lastSentNanos = request.sentNanos;
     lastAckedNanos = nowNanos;
-    boolean isMoved = request.scheduledNanos < startNanos + MOVED_NANOS || nowNanos >= failureNanos;
     member
         .results
         .getThreadBuffer()
         .recordAcknowledgement(
-            isMoved ? Latency.MOVED_APPEND : Latency.UNMOVED_APPEND,
+            isMoved(request.scheduledNanos, nowNanos)
+                ? Latency.MOVED_APPEND
+                : Latency.UNMOVED_APPEND,
             request.scheduledNanos,
             nowNanos,
             request.sizeBytes);
     if (pendingCount.getAndDecrement() > member.workload.maxInFlightPerLog) {
-      submitRequest();
+      submitRequest(/* wasQueued= */ true);
     }
   }
 
   /** The next owner repeats a request that the end of this ownership has failed. */
   private void handleFailure(Throwable cause) {
     if (cause instanceof BackpressureException) {
-      RETRY_EXECUTOR.execute(this::submitRequest);
+      RETRY_EXECUTOR.execute(() -> submitRequest(/* wasQueued= */ true));
       return;
     }
     isRefused = true;

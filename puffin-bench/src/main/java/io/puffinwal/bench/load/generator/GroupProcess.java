@@ -6,6 +6,7 @@ import io.puffinwal.bench.load.result.ResultLine;
 import io.puffinwal.bench.load.result.ResultWriter;
 import io.puffinwal.bench.load.workload.Workload;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.ownership.GroupFailure;
 import io.puffinwal.ownership.GroupMember;
 import io.puffinwal.ownership.GroupMetrics;
 import io.puffinwal.ownership.OwnerGroup;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -61,6 +63,7 @@ public final class GroupProcess implements AutoCloseable {
   private final BulkOperation bulk;
   private @Nullable PuffinClient client;
   private @Nullable OwnerGroup<GroupLogState> group;
+  private long reportedFailureCount;
 
   public GroupProcess(
       RunPlan plan,
@@ -135,10 +138,8 @@ public final class GroupProcess implements AutoCloseable {
     }
     generator.getLoads().forEach(GroupLogLoad::failPendingRequests);
     generator.getLoads().forEach(GroupLogLoad::reportOwnership);
-    GroupMetrics metrics = joined.getMetrics();
-    run.addCount(Counter.SNAPSHOTS, metrics.snapshotCount());
-    run.addCount(
-        Counter.OPERATION_FAILURES, metrics.failureCount() + metrics.snapshotFailureCount());
+    run.addCount(Counter.SNAPSHOTS, joined.getMetrics().snapshotCount());
+    reportNewFailures(run, joined);
     List<String> servedLogs = joined.listServedLogs();
     close();
     if (!settings.keepLogs() && !member.results.hasViolations() && !servedLogs.isEmpty()) {
@@ -227,6 +228,7 @@ public final class GroupProcess implements AutoCloseable {
       long secondNanos = second * NANOS_PER_SECOND;
       run.clock().sleepUntil(secondNanos - FLUSH_LEAD_NANOS);
       loads.removeIf(GroupProcess::reportIfStopped);
+      reportNewFailures(run, joined);
       member.results.flushResults();
       if (!failures.isEmpty() && failures.element().at.toNanos() <= secondNanos) {
         loads.forEach(GroupLogLoad::reportOwnership);
@@ -237,6 +239,21 @@ public final class GroupProcess implements AutoCloseable {
       if (secondNanos >= leaveNanos) {
         leaveNanos = Long.MAX_VALUE;
         var _ = joined.leaveGroup().thenRunAsync(this::close);
+      }
+    }
+  }
+
+  private void reportNewFailures(RunContext run, OwnerGroup<GroupLogState> joined) {
+    for (GroupFailure failure : joined.listRecentFailures()) {
+      if (failure.index() >= reportedFailureCount) {
+        // The member no longer retains the causes of the skipped indexes.
+        run.addCount(Counter.OPERATION_FAILURES, failure.index() - reportedFailureCount);
+        run.reportFailure(
+            Counter.OPERATION_FAILURES,
+            failure.operation().name().toLowerCase(Locale.ROOT),
+            member.logNames.parseIndex(failure.logName()),
+            failure.cause());
+        reportedFailureCount = failure.index() + 1;
       }
     }
   }

@@ -2,7 +2,6 @@ package io.puffinwal.bench.load.generator;
 
 import io.puffinwal.bench.load.driver.AppendRefusedException;
 import io.puffinwal.bench.load.result.Counter;
-import io.puffinwal.bench.load.result.Latency;
 import io.puffinwal.bench.load.result.ResultLine.LogCount;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.time.Duration;
@@ -24,7 +23,7 @@ final class OwnedLog {
   private static final long UNMEASURED = Long.MIN_VALUE;
 
   /** One append in this many is timed. */
-  private static final int SAMPLING_PERIOD = 32;
+  static final int SAMPLING_PERIOD = 32;
 
   private final ThreadContext thread;
   private final int logId;
@@ -248,10 +247,7 @@ final class OwnedLog {
     thread.buffer.addCount(
         Counter.APPEND_CALL_NANOS, callNanos, (thread.getNanos() - callNanos) * SAMPLING_PERIOD);
     if (getAccounting(scheduledNanos).equals(thread.unmovedRecords)) {
-      thread.buffer.recordLatency(
-          Latency.GENERATOR_WAIT, scheduledNanos, wasQueued ? scheduledNanos : callNanos);
-      thread.buffer.recordLatency(
-          Latency.WINDOW_WAIT, scheduledNanos, wasQueued ? callNanos : scheduledNanos);
+      thread.buffer.recordSendWait(scheduledNanos, callNanos, wasQueued);
     }
   }
 

@@ -36,6 +36,10 @@ public record IntervalSummary(
     String slowestStage = null;
     if (!stages.isEmpty()) {
       stages.put("generator", measurements.getPercentiles(Latency.GENERATOR_WAIT).p99());
+      Percentiles handlerWait = measurements.getPercentiles(Latency.HANDLER_WAIT);
+      if (handlerWait.count() > 0) {
+        stages.put("handler_queue", handlerWait.p99());
+      }
       var slowest = Collections.max(stages.entrySet(), Map.Entry.comparingByValue());
       double windowMillis = measurements.getPercentiles(Latency.WINDOW_WAIT).p99();
       slowestStage =

@@ -12,6 +12,8 @@ public enum Latency {
   GENERATOR_WAIT,
   /** The same for the same sample; 0 unless it waited for the window. */
   WINDOW_WAIT,
+  /** In a group, from the submission of the same sample's request to the call of its handler. */
+  HANDLER_WAIT,
   /** From the scheduled time of an append to its delivery to a tailing reader. */
   DELIVERY,
   /** From the order for a steady takeover until the log is writable. */

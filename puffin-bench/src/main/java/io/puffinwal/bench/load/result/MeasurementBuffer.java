@@ -28,6 +28,14 @@ public final class MeasurementBuffer {
     selectSecond(startNanos).getHistogram(latency).recordValue(micros);
   }
 
+  /**
+   * Attributes a sampled record's wait to the window if {@code wasQueued}, else to the generator.
+   */
+  public void recordSendWait(long scheduledNanos, long sentNanos, boolean wasQueued) {
+    recordLatency(Latency.GENERATOR_WAIT, scheduledNanos, wasQueued ? scheduledNanos : sentNanos);
+    recordLatency(Latency.WINDOW_WAIT, scheduledNanos, wasQueued ? sentNanos : scheduledNanos);
+  }
+
   /** Records {@code count} operations that began at {@code startNanos} and never succeeded. */
   public void recordInfiniteLatency(Latency latency, long startNanos, long count) {
     recordMicros(latency, startNanos, Measurements.INFINITE_MICROS, count);

@@ -129,8 +129,16 @@ public sealed interface ResultLine {
   /** One entry for each period of ownership on one generator thread. */
   record LogCounts(List<LogCount> logs) implements ResultLine {}
 
-  /** The description of a violation or of a failure. */
-  record Message(boolean violation, String text) implements ResultLine {}
+  /**
+   * The description of a violation or of a failure.
+   *
+   * @param kind the operation and the exception's class, if an operation has failed
+   */
+  record Message(boolean violation, String text, @Nullable String kind) implements ResultLine {
+    public Message(boolean violation, String text) {
+      this(violation, text, null);
+    }
+  }
 
   /** The last line of a process that finished. */
   record End() implements ResultLine {}

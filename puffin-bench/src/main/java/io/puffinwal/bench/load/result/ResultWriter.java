@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,15 +23,18 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class ResultWriter implements Closeable {
   static final String FILE_GLOB = "process-*.jsonl";
 
-  /** Limits the descriptions per counter in a file. The counters are always complete. */
-  private static final int MAX_MESSAGE_COUNT = 3;
+  /** Limits the descriptions per kind in a file. The counters are always complete. */
+  private static final int MAX_MESSAGE_COUNT = 20;
+
+  private static final String VIOLATION_KIND = "violation";
 
   private static final ObjectWriter JSON = new ObjectMapper().writerFor(ResultLine.class);
 
   private final Writer output;
+  private final int processIndex;
   private final Queue<ResultLine> pendingLines = new ConcurrentLinkedQueue<>();
   private final Queue<MeasurementBuffer> buffers = new ConcurrentLinkedQueue<>();
-  private final Map<Counter, AtomicLong> reportCounts = new ConcurrentHashMap<>();
+  private final Map<String, AtomicLong> reportCountByKind = new ConcurrentHashMap<>();
 
   @SuppressWarnings("ThreadLocalUsage") // The buffers belong to this file.
   private final ThreadLocal<MeasurementBuffer> threadBuffer =
@@ -38,6 +42,7 @@ public final class ResultWriter implements Closeable {
 
   /** Creates the file in {@code directory}; fails if it exists. */
   public ResultWriter(Path directory, ResultLine.Header header) throws IOException {
+    processIndex = header.processIndex();
     Files.createDirectories(directory);
     output =
         Files.newBufferedWriter(
@@ -66,29 +71,38 @@ public final class ResultWriter implements Closeable {
 
   /** Counts a wrong answer from the service. */
   public void reportViolation(long timeNanos, String description) {
-    if (countReport(Counter.VIOLATIONS, timeNanos)) {
+    if (countReport(Counter.VIOLATIONS, timeNanos, VIOLATION_KIND)) {
       addLine(new ResultLine.Message(true, description));
     }
   }
 
   public boolean hasViolations() {
-    return reportCounts.containsKey(Counter.VIOLATIONS);
+    return reportCountByKind.containsKey(VIOLATION_KIND);
   }
 
   /** Adds one to {@code counter} for an operation on {@code logName} that returned an error. */
   public void reportFailure(
       Counter counter, long timeNanos, String operation, String logName, Throwable cause) {
-    if (countReport(counter, timeNanos)) {
-      addLine(
-          new ResultLine.Message(
-              false, "%s of %s failed: %s".formatted(operation, logName, cause)));
+    Throwable error =
+        cause instanceof CompletionException && cause.getCause() != null ? cause.getCause() : cause;
+    String kind = operation + " " + error.getClass().getSimpleName();
+    if (countReport(counter, timeNanos, kind)) {
+      String text =
+          "%s of %s failed in process %d at second %d: %s"
+              .formatted(
+                  operation,
+                  logName,
+                  processIndex,
+                  MeasurementBuffer.computeSecond(timeNanos),
+                  error);
+      addLine(new ResultLine.Message(false, text, kind));
     }
   }
 
   /** Returns true if the report's description is to be written too. */
-  private boolean countReport(Counter counter, long timeNanos) {
+  private boolean countReport(Counter counter, long timeNanos, String kind) {
     getThreadBuffer().addCount(counter, timeNanos, 1);
-    return reportCounts.computeIfAbsent(counter, _ -> new AtomicLong()).getAndIncrement()
+    return reportCountByKind.computeIfAbsent(kind, _ -> new AtomicLong()).getAndIncrement()
         < MAX_MESSAGE_COUNT;
   }
 

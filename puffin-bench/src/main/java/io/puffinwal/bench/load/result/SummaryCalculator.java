@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -110,10 +111,10 @@ public final class SummaryCalculator {
         String.valueOf(results.getStartTime()),
         run.processCount(),
         run.processCount() - results.getFinishedProcessCount(),
-        Stream.concat(streamMessages(results, true), ownershipViolations.stream())
+        Stream.concat(streamViolations(results), ownershipViolations.stream())
             .limit(MAX_MESSAGE_COUNT)
             .toList(),
-        streamMessages(results, false).limit(MAX_MESSAGE_COUNT).toList(),
+        describeFailures(results),
         run.workload());
   }
 
@@ -161,10 +162,25 @@ public final class SummaryCalculator {
     return totals;
   }
 
-  private static Stream<String> streamMessages(MergedResults results, boolean violation) {
+  private static Stream<String> streamViolations(MergedResults results) {
     return results.getMessages().stream()
-        .filter(message -> message.violation() == violation)
+        .filter(ResultLine.Message::violation)
         .map(ResultLine.Message::text);
+  }
+
+  /** Returns the first description of each kind of failure, with the number of its descriptions. */
+  private static List<String> describeFailures(MergedResults results) {
+    Map<String, List<String>> textsByKind = new LinkedHashMap<>();
+    for (ResultLine.Message message : results.getMessages()) {
+      if (!message.violation()) {
+        textsByKind
+            .computeIfAbsent(Objects.requireNonNullElse(message.kind(), ""), _ -> new ArrayList<>())
+            .add(message.text());
+      }
+    }
+    return textsByKind.values().stream()
+        .map(texts -> (texts.size() == 1 ? "" : texts.size() + " like: ") + texts.getFirst())
+        .toList();
   }
 
   private static @Nullable Percentiles omitIfEmpty(Percentiles percentiles) {

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,6 +55,25 @@ class MergedResultsTest {
     }
 
     assertThat(summarizeDirectory().fairness()).isEqualTo(new Fairness(1, 1, 1, 1, 1, 2));
+  }
+
+  @Test
+  void describesEachKindOfFailure() throws IOException {
+    try (ResultWriter writer = createWriter("run", 1)) {
+      for (int index = 0; index < 30; index++) {
+        writer.reportFailure(Counter.OPERATION_FAILURES, 0, "open", "a", new IOException("x"));
+      }
+      var wrapped = new CompletionException(new IllegalStateException("y"));
+      writer.reportFailure(Counter.OPERATION_FAILURES, 7_000_000_000L, "snapshot", "b", wrapped);
+    }
+
+    Summary summary = summarizeDirectory();
+
+    assertThat(summary.operationFailureCount()).isEqualTo(31);
+    assertThat(summary.failures())
+        .containsExactly(
+            "20 like: open of a failed in process 1 at second 0: java.io.IOException: x",
+            "snapshot of b failed in process 1 at second 7: java.lang.IllegalStateException: y");
   }
 
   @Test
