@@ -177,8 +177,9 @@ public final class OwnerGroupBuilder<S extends LogState> {
 
   /**
    * Sets the executor of all callbacks and requests. It must accept every task, and run none on the
-   * submitting thread. The default adds a thread whenever a task has waited 0.5 ms, up to two per
-   * processor or 16, whichever is greater. It also replaces up to 1,024 blocked threads.
+   * submitting thread. The default adds a thread whenever a task has waited 0.5 ms, or 4 ms if no
+   * other follows it, up to two per processor or 16, whichever is greater. It also replaces up to
+   * 1,024 blocked threads.
    */
   public OwnerGroupBuilder<S> setCallbackExecutor(Executor executor) {
     callbackExecutor = requireNonNull(executor);

@@ -1,5 +1,7 @@
 package io.puffinwal.ownership;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.BackpressureException;
@@ -13,14 +15,12 @@ import io.puffinwal.ownership.internal.io.SerialExecutor;
 import io.puffinwal.ownership.internal.io.SerialExecutor.CallbackFuture;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A request fails with an exception that permits an unconditional retry only if none of its
  * appends is in the log or can still commit.
  */
-@SuppressWarnings("CollectionUndefinedEquality") // Futures are keys by identity.
 final class ServedLog<S extends LogState> implements OwnedLog {
   /** Limits the pending requests, and separately the pending appends and verifications. */
   static final int MAX_PENDING_COUNT = 4096;
@@ -64,10 +63,11 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   private long committedEndSequence;
 
   // Guarded by this.
-  private final PendingRequests requests = new PendingRequests();
+  private final PendingCalls<Request<?>> requests = new PendingCalls<>();
+  private final PendingCalls<WriterCall<?>> writerCalls = new PendingCalls<>();
 
-  /** Each future maps to its failure in case a callback blocks. */
-  private final Map<CompletableFuture<?>, Supplier<Throwable>> writerCalls = new LinkedHashMap<>();
+  /** The calls of {@link #expireRequests} that have counted. */
+  private long checkCount;
 
   /** The writer's committed end at the last {@link #expireRequests}. */
   private long checkedEndSequence;
@@ -121,10 +121,8 @@ final class ServedLog<S extends LogState> implements OwnedLog {
     return new Caller().appendBatch(payloads);
   }
 
-  /** {@code append} passes {@code payloads} to the writer, and returns the first sequence. */
-  private CompletableFuture<Long> startAppend(
-      Caller caller, List<byte[]> payloads, ToLongFunction<AppendCallback> append) {
-    CompletableFuture<Long> result = new CallbackFuture<>();
+  private CompletableFuture<Long> startAppend(Append append) {
+    Caller caller = append.caller;
     synchronized (this) {
       try {
         if (!acceptsWriterCalls) {
@@ -135,25 +133,16 @@ final class ServedLog<S extends LogState> implements OwnedLog {
           throw new AppendRejectedException(
               new ClosedException("The request has already failed: log=" + getName()));
         }
-        checkPendingCount(writerCalls.size());
-        long sequence =
-            append.applyAsLong(
-                (appended, failure) ->
-                    serial.execute(
-                        () -> {
-                          if (failure instanceof AppendRejectedException) {
-                            caller.recordRejection(appended);
-                          }
-                          finishAppend(appended, payloads, failure, result);
-                        }));
-        caller.firstSequence = Math.min(caller.firstSequence, sequence);
-        acceptedEndSequence = sequence + payloads.size();
-        writerCalls.put(result, () -> createUnknownOutcome(sequence));
+        checkPendingCount(writerCalls.getCount());
+        append.acceptedSequence = append.callWriter();
+        caller.firstSequence = Math.min(caller.firstSequence, append.acceptedSequence);
+        acceptedEndSequence = append.acceptedSequence + append.payloads.size();
+        writerCalls.addCall(append);
       } catch (AppendRejectedException e) {
-        result.completeExceptionally(e);
+        append.result.completeExceptionally(e);
       }
     }
-    return result;
+    return append.result;
   }
 
   @Override
@@ -168,16 +157,16 @@ final class ServedLog<S extends LogState> implements OwnedLog {
 
   /** See {@link OwnerGroup#submitRequest}. */
   <T extends @Nullable Object> CompletableFuture<T> submitRequest(RequestHandler<S, T> handler) {
-    CompletableFuture<T> response = new CallbackFuture<>();
+    Request<T> request = new Request<>(handler);
     synchronized (this) {
       if (!acceptsRequests || scope.isClosed()) {
         return CompletableFuture.failedFuture(new NotOwnerException(getName()));
       }
       checkPendingCount(requests.getCount());
-      requests.addRequest(response);
+      requests.addCall(request);
     }
-    serial.execute(() -> runRequest(handler, response));
-    return response;
+    serial.execute(request);
+    return request.response;
   }
 
   void startState() {
@@ -222,25 +211,28 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   /** Fails the pending calls on {@code executor}, because the log's own tasks are blocked. */
   void abandonCalls(Executor executor) {
     isAbandoned = true;
-    Map<CompletableFuture<?>, Supplier<Throwable>> abandoned = new LinkedHashMap<>();
+    List<Request<?>> abandonedRequests;
+    List<WriterCall<?>> abandonedCalls;
     synchronized (this) {
       acceptsWriterCalls = false;
-      requests
-          .listResponses()
-          .forEach(response -> abandoned.put(response, this::createAbandonedFailure));
-      abandoned.putAll(writerCalls);
+      abandonedRequests = requests.listCalls();
+      abandonedCalls = writerCalls.listCalls();
     }
     executor.execute(
-        () -> abandoned.forEach((future, failure) -> future.completeExceptionally(failure.get())));
+        () -> {
+          abandonedRequests.forEach(
+              request -> request.response.completeExceptionally(createAbandonedFailure()));
+          abandonedCalls.forEach(call -> call.result.completeExceptionally(call.createFailure()));
+        });
   }
 
   /**
    * Frees half of the limit from requests whose handlers' futures have been incomplete for {@code
    * maxCheckCount} calls. A call does not count if appends are pending, and none has committed
-   * since the previous one.
+   * since the previous one. Futures that never complete would otherwise fill the limit for good.
    */
   void expireRequests(int maxCheckCount, Executor executor) {
-    List<CompletableFuture<?>> expired;
+    List<CompletableFuture<?>> expired = new ArrayList<>();
     synchronized (this) {
       long endSequence = writer.getCommittedEndSequence();
       boolean isWaiting = endSequence == checkedEndSequence && endSequence < acceptedEndSequence;
@@ -248,7 +240,15 @@ final class ServedLog<S extends LogState> implements OwnedLog {
       if (requests.getCount() == 0 || isWaiting) {
         return;
       }
-      expired = requests.removeExpired(maxCheckCount, MAX_PENDING_COUNT / 2);
+      checkCount++;
+      while (requests.getCount() > MAX_PENDING_COUNT / 2) {
+        Request<?> oldest = requireNonNull(requests.getFirst());
+        if (checkCount - oldest.startCheckCount <= maxCheckCount) {
+          break;
+        }
+        requests.removeCall(oldest);
+        expired.add(oldest.response);
+      }
     }
     if (!expired.isEmpty()) {
       var failure =
@@ -260,75 +260,59 @@ final class ServedLog<S extends LogState> implements OwnedLog {
     }
   }
 
-  private <T extends @Nullable Object> void runRequest(
-      RequestHandler<S, T> handler, CompletableFuture<T> response) {
-    Caller caller = new Caller();
+  private <T extends @Nullable Object> void runRequest(Request<T> request) {
     if (scope.isClosed() || !isStateServing) {
-      finishRequest(caller, response, null, new NotOwnerException(getName()));
+      finishRequest(request, null, new NotOwnerException(getName()));
       return;
     }
-    long startSequence;
     synchronized (this) {
-      startSequence = acceptedEndSequence;
-      requests.startRequest(response);
+      request.startSequence = acceptedEndSequence;
+      request.startCheckCount = checkCount;
     }
     CompletionStage<T> result;
     try {
-      result = handler.handleRequest(replica.getState(), caller).thenApply(value -> value);
+      result =
+          requireNonNull(
+              request.handler.handleRequest(replica.getState(), request.caller),
+              "handleRequest returned null");
     } catch (Throwable thrown) {
       // A handler does not change the state, so the log keeps serving.
       result = CompletableFuture.failedFuture(thrown);
     }
-    result.whenComplete(
-        (value, failure) -> {
-          Throwable cause = failure == null ? null : TaskScope.unwrapFailure(failure);
-          Runnable respond = () -> respondAfterProof(caller, startSequence, response, value, cause);
-          if (serial.isCurrent()) {
-            respond.run();
-          } else {
-            serial.execute(respond);
-          }
-        });
+    result.whenComplete(request);
   }
 
   /** An exception of the handler is a response too, and may rest on an outdated state. */
   private <T extends @Nullable Object> void respondAfterProof(
-      Caller caller,
-      long startSequence,
-      CompletableFuture<T> response,
-      @Nullable T value,
-      @Nullable Throwable failure) {
+      Request<T> request, @Nullable T value, @Nullable Throwable failure) {
     if (failure instanceof AppendRejectedException
         || failure instanceof OutcomeUnknownException
         || failure instanceof BackpressureException) {
-      finishRequest(caller, response, null, failure);
+      finishRequest(request, null, failure);
     } else if (!isStateIntact || isAbandoned) {
-      finishRequest(caller, response, null, createAbandonedFailure());
-    } else if (committedEndSequence > startSequence) {
-      finishRequest(caller, response, value, failure);
+      finishRequest(request, null, createAbandonedFailure());
+    } else if (committedEndSequence > request.startSequence) {
+      finishRequest(request, value, failure);
     } else {
       var unused =
           startVerification()
               .whenComplete(
                   (verified, cause) ->
-                      finishRequest(caller, response, value, cause == null ? failure : cause));
+                      finishRequest(request, value, cause == null ? failure : cause));
     }
   }
 
   private <T extends @Nullable Object> void finishRequest(
-      Caller caller,
-      CompletableFuture<T> response,
-      @Nullable T value,
-      @Nullable Throwable failure) {
+      Request<T> request, @Nullable T value, @Nullable Throwable failure) {
     boolean isLastRequest;
     synchronized (this) {
-      requests.removeRequest(response);
+      requests.removeCall(request);
       isLastRequest = !acceptsRequests && requests.getCount() == 0;
     }
     if (failure == null) {
-      response.complete(value);
+      request.response.complete(value);
     } else {
-      response.completeExceptionally(caller.translateFailure(failure));
+      request.response.completeExceptionally(request.caller.translateFailure(failure));
     }
     if (isLastRequest) {
       scope.execute(this::checkDrained);
@@ -336,19 +320,20 @@ final class ServedLog<S extends LogState> implements OwnedLog {
   }
 
   private CompletableFuture<Void> startVerification() {
-    CompletableFuture<Void> result = new CallbackFuture<>();
+    WriterCall<Void> call = new WriterCall<>();
     synchronized (this) {
-      writerCalls.put(result, this::createAbandonedFailure);
+      writerCalls.addCall(call);
     }
     var unused =
         writer
             .verifyOwnership()
             .whenComplete(
-                (verified, failure) -> serial.execute(() -> finishVerification(result, failure)));
-    return result;
+                (verified, failure) -> serial.execute(() -> finishVerification(call, failure)));
+    return call.result;
   }
 
-  private void finishVerification(CompletableFuture<Void> result, @Nullable Throwable failure) {
+  private void finishVerification(WriterCall<Void> call, @Nullable Throwable failure) {
+    CompletableFuture<Void> result = call.result;
     Throwable cause = failure == null ? null : TaskScope.unwrapFailure(failure);
     if (cause instanceof UnavailableException) {
       result.completeExceptionally(cause);
@@ -357,19 +342,21 @@ final class ServedLog<S extends LogState> implements OwnedLog {
     } else {
       result.complete(null);
     }
-    finishWriterCall(result);
+    finishWriterCall(call);
   }
 
-  /** The stages of {@code result} read the state, so it succeeds only if the state is current. */
-  private void finishAppend(
-      long sequence,
-      List<byte[]> payloads,
-      @Nullable PuffinException failure,
-      CompletableFuture<Long> result) {
+  /** The stages of the result read the state, so it succeeds only if the state is current. */
+  private void finishAppend(Append append, long sequence, @Nullable PuffinException failure) {
+    CompletableFuture<Long> result = append.result;
+    if (failure instanceof AppendRejectedException) {
+      append.caller.recordRejection(sequence);
+    }
     try {
       if (failure == null && !scope.isClosed() && sequence == replica.getNextSequence()) {
         isStateIntact = false;
-        payloads.forEach(payload -> replica.applyRecord(replica.getNextSequence(), payload));
+        for (int index = 0; index < append.payloads.size(); index++) {
+          replica.applyRecord(sequence + index, append.payloads.get(index));
+        }
         isStateIntact = true;
         committedEndSequence = replica.getNextSequence();
         result.complete(sequence);
@@ -380,24 +367,27 @@ final class ServedLog<S extends LogState> implements OwnedLog {
         result.completeExceptionally(failure == null ? createUnknownOutcome(sequence) : failure);
       }
     }
-    finishWriterCall(result);
+    finishWriterCall(append);
   }
 
-  private void finishWriterCall(CompletableFuture<?> result) {
+  private void finishWriterCall(WriterCall<?> call) {
     synchronized (this) {
-      writerCalls.remove(result);
+      writerCalls.removeCall(call);
     }
     checkDrained();
   }
 
   private void checkDrained() {
     Runnable callback = onDrained;
+    if (callback == null) {
+      return;
+    }
     synchronized (this) {
-      if (callback == null || !(requests.getCount() == 0 || hasDrainTimedOut)) {
+      if (requests.getCount() > 0 && !hasDrainTimedOut) {
         return;
       }
       acceptsWriterCalls = false;
-      if (!writerCalls.isEmpty()) {
+      if (writerCalls.getCount() > 0) {
         return;
       }
     }
@@ -419,6 +409,90 @@ final class ServedLog<S extends LogState> implements OwnedLog {
     return new UnavailableException(
         "A callback of the log has blocked or thrown, and the request may have taken effect: log="
             + getName());
+  }
+
+  /** One request, which is also its own task and the callback of its handler's stage. */
+  private final class Request<T extends @Nullable Object> extends PendingCalls.Call<Request<?>>
+      implements Runnable, BiConsumer<T, @Nullable Throwable> {
+    final RequestHandler<S, T> handler;
+    final CompletableFuture<T> response = new CallbackFuture<>();
+    final Caller caller = new Caller();
+
+    // The values of acceptedEndSequence and checkCount at the call of the handler.
+    long startSequence;
+    long startCheckCount = Long.MAX_VALUE;
+
+    Request(RequestHandler<S, T> handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    public void run() {
+      runRequest(this);
+    }
+
+    @Override
+    public void accept(T value, @Nullable Throwable failure) {
+      Throwable cause = failure == null ? null : TaskScope.unwrapFailure(failure);
+      if (serial.isCurrent()) {
+        respondAfterProof(this, value, cause);
+      } else {
+        serial.execute(() -> respondAfterProof(this, value, cause));
+      }
+    }
+  }
+
+  /** A verification or an append. */
+  private class WriterCall<T extends @Nullable Object> extends PendingCalls.Call<WriterCall<?>> {
+    final CompletableFuture<T> result = new CallbackFuture<>();
+
+    /** Returns the failure of {@link #result} in case a callback blocks. */
+    Throwable createFailure() {
+      return createAbandonedFailure();
+    }
+  }
+
+  /** One append, which is also the writer's callback and the task that applies its outcome. */
+  private final class Append extends WriterCall<Long> implements AppendCallback, Runnable {
+    final Caller caller;
+    final List<byte[]> payloads;
+    private final boolean isBatch;
+
+    /** Written under the lock of {@code ServedLog.this}, possibly after the outcome. */
+    long acceptedSequence;
+
+    private long outcomeSequence;
+    private @Nullable PuffinException outcomeFailure;
+
+    Append(Caller caller, List<byte[]> payloads, boolean isBatch) {
+      this.caller = caller;
+      this.payloads = payloads;
+      this.isBatch = isBatch;
+    }
+
+    /** Returns the first sequence. */
+    long callWriter() {
+      return isBatch
+          ? writer.appendBatch(payloads, this)
+          : writer.appendRecord(payloads.get(0), 0, payloads.get(0).length, this);
+    }
+
+    @Override
+    public void handleOutcome(long sequence, @Nullable PuffinException failure) {
+      outcomeSequence = sequence;
+      outcomeFailure = failure;
+      serial.execute(this);
+    }
+
+    @Override
+    public void run() {
+      finishAppend(this, outcomeSequence, outcomeFailure);
+    }
+
+    @Override
+    Throwable createFailure() {
+      return createUnknownOutcome(acceptedSequence);
+    }
   }
 
   /** The log as one request or one background append uses it. Tracks that caller's appends. */
@@ -454,15 +528,13 @@ final class ServedLog<S extends LogState> implements OwnedLog {
 
     @Override
     public CompletableFuture<Long> appendRecord(byte[] payload) {
-      byte[] copy = payload.clone();
-      return startAppend(
-          this, List.of(copy), callback -> writer.appendRecord(copy, 0, copy.length, callback));
+      return startAppend(new Append(this, List.of(payload.clone()), /* isBatch= */ false));
     }
 
     @Override
     public CompletableFuture<Long> appendBatch(List<byte[]> payloads) {
       List<byte[]> copies = payloads.stream().map(byte[]::clone).toList();
-      return startAppend(this, copies, callback -> writer.appendBatch(copies, callback));
+      return startAppend(new Append(this, copies, /* isBatch= */ true));
     }
 
     @Override

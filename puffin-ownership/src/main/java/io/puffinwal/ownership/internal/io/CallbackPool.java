@@ -18,6 +18,13 @@ public final class CallbackPool implements Executor {
   /** A task that has waited this long gets a further thread. */
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(1).toNanos() / 2;
 
+  /**
+   * Each submission checks the oldest task, so the timer only covers the time after the last one.
+   * At {@link #MAX_WAIT_NANOS} it would wake the loop 2,000 times per second
+   * (journal/member-cpu.md).
+   */
+  private static final long IDLE_CHECK_NANOS = Duration.ofMillis(4).toNanos();
+
   /** A task that has run this long counts as blocked if its thread waits. */
   private static final long MAX_RUN_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -42,7 +49,11 @@ public final class CallbackPool implements Executor {
   private final Queue<Task> tasks = new ArrayDeque<>();
   private final List<Runner> activeRunners = new ArrayList<>();
   private int blockedCount;
+  private long lastRunnerNanos;
   private boolean isCheckScheduled;
+
+  /** True if a task has been submitted to a busy pool since the last check. */
+  private boolean hasQueuedTask;
 
   /**
    * {@code threads} must start each task at once, and {@code loop} provides the timer. Up to {@code
@@ -62,8 +73,11 @@ public final class CallbackPool implements Executor {
     synchronized (this) {
       tasks.add(task);
       if (!activeRunners.isEmpty()) {
-        scheduleCheck(MAX_WAIT_NANOS);
-        return;
+        hasQueuedTask = true;
+        scheduleCheck(IDLE_CHECK_NANOS);
+        if (!needsRunner(task.submitNanos())) {
+          return;
+        }
       }
       runner = addRunner(task.submitNanos());
     }
@@ -81,20 +95,36 @@ public final class CallbackPool implements Executor {
     Runner runner;
     synchronized (this) {
       isCheckScheduled = false;
-      Task oldest = tasks.peek();
-      if (oldest == null) {
+      boolean wasBusy = hasQueuedTask;
+      hasQueuedTask = false;
+      if (tasks.isEmpty()) {
+        // A submitter that restarted the timer would wake the loop once more.
+        if (wasBusy) {
+          scheduleCheck(IDLE_CHECK_NANOS);
+        }
         return;
       }
       long nowNanos = loop.getNanoTime();
       activeRunners.removeIf(active -> tryMarkBlocked(active, nowNanos));
       boolean isFull = activeRunners.size() == maxThreadCount;
       scheduleCheck(isFull ? MAX_RUN_NANOS / 16 : MAX_WAIT_NANOS);
-      if (isFull || nowNanos - oldest.submitNanos() < MAX_WAIT_NANOS) {
+      if (!needsRunner(nowNanos)) {
         return;
       }
       runner = addRunner(nowNanos);
     }
     threads.execute(() -> runTasks(runner));
+  }
+
+  /**
+   * The queue must not be empty. The latest thread gets {@link #MAX_WAIT_NANOS} to shorten it.
+   * Until that thread has started, the CPUs are busy, and a further one would wait for them too.
+   */
+  private boolean needsRunner(long nowNanos) {
+    return activeRunners.size() < maxThreadCount
+        && (activeRunners.isEmpty() || activeRunners.get(activeRunners.size() - 1).thread != null)
+        && nowNanos - tasks.element().submitNanos() >= MAX_WAIT_NANOS
+        && nowNanos - lastRunnerNanos >= MAX_WAIT_NANOS;
   }
 
   private boolean tryMarkBlocked(Runner runner, long nowNanos) {
@@ -110,6 +140,7 @@ public final class CallbackPool implements Executor {
   private Runner addRunner(long nowNanos) {
     Runner runner = new Runner();
     runner.taskStartNanos = nowNanos;
+    lastRunnerNanos = nowNanos;
     activeRunners.add(runner);
     return runner;
   }

@@ -60,13 +60,15 @@ public final class SerialExecutor implements Executor {
     }
   }
 
-  private static final ThreadLocal<Boolean> IS_IN_TASK = new ThreadLocal<>();
+  /** A batch resets it instead of removing it, which would allocate an entry for the next. */
+  private static final ThreadLocal<Boolean> IS_IN_TASK = ThreadLocal.withInitial(() -> false);
 
   /** After this many tasks, other logs get the thread. */
   private static final int BATCH_TASK_COUNT = 64;
 
   private final Executor executor;
   private final Consumer<Throwable> onFailure;
+  private final Runnable batchRunner = this::runBatch;
 
   private volatile boolean hasProgressed;
   private volatile boolean isAborted;
@@ -86,7 +88,7 @@ public final class SerialExecutor implements Executor {
 
   /** Returns true if the caller runs in a task of any instance. */
   public static boolean isInTask() {
-    return IS_IN_TASK.get() != null;
+    return IS_IN_TASK.get();
   }
 
   @Override
@@ -135,7 +137,8 @@ public final class SerialExecutor implements Executor {
   }
 
   /** Returns true if the caller runs in a task of this instance. */
-  public synchronized boolean isCurrent() {
+  public boolean isCurrent() {
+    // No lock is needed: only a thread itself sets runner to that thread, and resets it.
     return Thread.currentThread().equals(runner);
   }
 
@@ -150,7 +153,7 @@ public final class SerialExecutor implements Executor {
 
   private void submitBatch() {
     try {
-      executor.execute(this::runBatch);
+      executor.execute(batchRunner);
     } catch (RuntimeException rejection) {
       // The queue stays scheduled, so no further task runs.
       onFailure.accept(rejection);
@@ -161,7 +164,7 @@ public final class SerialExecutor implements Executor {
     IS_IN_TASK.set(true);
     try {
       for (int count = 0; count < BATCH_TASK_COUNT; count++) {
-        Runnable task = startTask();
+        Runnable task = count == 0 ? startTask() : switchTask();
         if (task == null) {
           return;
         }
@@ -172,12 +175,17 @@ public final class SerialExecutor implements Executor {
         } catch (Throwable thrown) {
           onFailure.accept(thrown);
         }
-        finishTask();
       }
+      finishTask();
     } finally {
-      IS_IN_TASK.remove();
+      IS_IN_TASK.set(false);
     }
     submitBatch();
+  }
+
+  private synchronized @Nullable Runnable switchTask() {
+    finishTask();
+    return startTask();
   }
 
   private synchronized @Nullable Runnable startTask() {
