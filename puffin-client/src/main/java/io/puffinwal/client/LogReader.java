@@ -120,4 +120,12 @@ public interface LogReader {
    * a false statement to {@code trust-disks} has lost a delivered record.
    */
   Flow.Publisher<List<LogRecord>> tailRecords(long startSequenceInclusive);
+
+  /**
+   * Like {@link #tailRecords}, but a replica may delay each record by 200 ms, to push it together
+   * with later ones. For many logs, that takes much less CPU time here and on the nodes.
+   */
+  default Flow.Publisher<List<LogRecord>> tailCoalescedRecords(long startSequenceInclusive) {
+    return tailRecords(startSequenceInclusive);
+  }
 }

@@ -1,5 +1,7 @@
 package io.puffinwal.ownership;
 
+import io.puffinwal.client.LogReader;
+import java.util.concurrent.Flow;
 import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.LogNotFoundException;
@@ -49,6 +51,7 @@ final class LogFollower<S extends LogState> {
 
   private volatile @Nullable PageSubscriber stream;
   private boolean needsTail = true;
+  private boolean isSuccessor;
   private @Nullable LogWriter writer;
   private @Nullable Consumer<LogReplica<S>> onReplayed;
   private @Nullable Runnable onCaughtUp;
@@ -94,6 +97,19 @@ final class LogFollower<S extends LogState> {
             retryIfUnavailable(failure, () -> catchUp(callback));
           }
         });
+  }
+
+  /**
+   * Only a successor's tail receives each record at once, so that its handover need not read the
+   * last ones. A failover starts later than a coalesced push.
+   */
+  void setSuccessor(boolean newIsSuccessor) {
+    boolean needsRestart = isSuccessor != newIsSuccessor && stream != null && needsTail;
+    isSuccessor = newIsSuccessor;
+    if (needsRestart) {
+      cancelStream();
+      advance();
+    }
   }
 
   /** Loads the snapshot, unless that has started, while the caller opens the log. */
@@ -156,15 +172,20 @@ final class LogFollower<S extends LogState> {
       PageSubscriber subscriber =
           new PageSubscriber(scope, this::applyPage, this::handleStreamFailure);
       stream = subscriber;
-      (writer == null
-              ? host.client.openReader(logName).tailRecords(nextSequence)
-              : writer.replayRecords(nextSequence))
+      (writer == null ? tailRecords(nextSequence) : writer.replayRecords(nextSequence))
           .subscribe(subscriber);
       if (scope.isClosed()) {
         subscriber.cancel();
       }
       watchReads();
     }
+  }
+
+  private Flow.Publisher<List<LogRecord>> tailRecords(long startSequence) {
+    LogReader reader = host.client.openReader(logName);
+    return isSuccessor
+        ? reader.tailRecords(startSequence)
+        : reader.tailCoalescedRecords(startSequence);
   }
 
   /**

@@ -66,7 +66,16 @@ final class LogWorker<S extends LogState> implements Worker {
   @Override
   public void catchUp() {
     finishStandbyTask();
-    scope.execute(() -> follower.catchUp(listener::handleCaughtUp));
+    scope.execute(
+        () -> {
+          follower.setSuccessor(true);
+          follower.catchUp(listener::handleCaughtUp);
+        });
+  }
+
+  @Override
+  public void cancelCatchUp() {
+    scope.execute(() -> follower.setSuccessor(false));
   }
 
   @Override

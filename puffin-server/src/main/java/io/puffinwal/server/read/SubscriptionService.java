@@ -1,5 +1,6 @@
 package io.puffinwal.server.read;
 
+import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
@@ -49,7 +50,12 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private static final class SessionSubscriptions {
     final Map<Long, Subscription> byRequestId = new LinkedHashMap<>();
     final SequencedSet<Subscription> waiting = new LinkedHashSet<>();
+    final PushCoalescer.SessionQueue coalescedPushes;
     int readCount;
+
+    SessionSubscriptions(PushCoalescer.SessionQueue coalescedPushes) {
+      this.coalescedPushes = coalescedPushes;
+    }
   }
 
   /**
@@ -62,6 +68,10 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     final long requestId;
     final QuorumLogId id;
     final RequestScope scope;
+
+    /** Null unless the subscription is coalesced. Its records count as sent. */
+    final PushCoalescer.@Nullable PushBuffer buffer;
+
     long nextIndex;
     long confirmedTombstoneGeneration;
     long creditBytes;
@@ -87,6 +97,19 @@ public final class SubscriptionService implements ReplicaTable.Observer {
       nextIndex = request.startIndexInclusive();
       confirmedTombstoneGeneration = request.confirmedTombstoneGeneration();
       creditBytes = request.creditBytes();
+      buffer = request.isCoalesced() ? siblings.coalescedPushes.createBuffer(requestId) : null;
+    }
+
+    void recordPush(RecordBatch records) {
+      nextIndex = records.getEndIndex();
+      creditBytes -= records.getSizeBytes();
+    }
+
+    void sendResponse(Records response) {
+      if (buffer != null) {
+        buffer.flushRecords();
+      }
+      session.respond(requestId, response);
     }
 
     @Override
@@ -105,6 +128,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private final NodeMetrics metrics;
   private final IsolationMonitor isolation;
   private final LogWatchService watches;
+  private final PushCoalescer coalescer;
 
   private final Map<QuorumLogId, Subscription> firstSubscriptionsByLog = new HashMap<>();
 
@@ -113,13 +137,15 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private boolean isScanRunning;
   private boolean isScanRequested;
 
-  public SubscriptionService(NodeContext context, ReplicaReader reads) {
+  /** Coalesced pushes reserve their bytes from {@code bufferMemory}. */
+  public SubscriptionService(NodeContext context, ReplicaReader reads, AsyncSemaphore bufferMemory) {
     this.reads = reads;
     loop = context.loop();
     table = context.table();
     metrics = context.metrics();
     isolation = new IsolationMonitor(context, this::requestAdmissionScan);
     watches = new LogWatchService(context, isolation);
+    coalescer = new PushCoalescer(loop, bufferMemory);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -159,7 +185,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private SessionSubscriptions registerSession(Session session) {
     // The scopes of its subscriptions have closed by then.
     session.addCloseListener(() -> subscriptionsBySession.remove(session));
-    return new SessionSubscriptions();
+    return new SessionSubscriptions(coalescer.createQueue(session));
   }
 
   private void handleGrantCredit(Session session, long requestId, GrantCredit grant) {
@@ -190,15 +216,15 @@ public final class SubscriptionService implements ReplicaTable.Observer {
       return false;
     }
     metrics.recordRead(records.getSizeBytes());
-    subscription.session.setResponseGroup(SchedulingGroup.TAIL);
-    sendRecords(subscription, new Records(Result.OK, records));
+    subscription.recordPush(records);
+    // The reader returns credit only for the records that it has received.
+    if (subscription.buffer == null
+        || subscription.creditBytes <= 0
+        || !subscription.buffer.tryAddRecords(records)) {
+      subscription.session.setResponseGroup(SchedulingGroup.TAIL);
+      subscription.sendResponse(new Records(Result.OK, records));
+    }
     return true;
-  }
-
-  private static void sendRecords(Subscription subscription, Records response) {
-    subscription.nextIndex = response.records().getEndIndex();
-    subscription.creditBytes -= response.records().getSizeBytes();
-    subscription.session.respond(subscription.requestId, response);
   }
 
   private void pushRecords(Subscription subscription, @Nullable Replica replica) {
@@ -227,8 +253,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
       return;
     }
     subscription.nextIndex = state.commit().end();
-    subscription.session.respond(
-        subscription.requestId, new Records(Result.OK, state.getEntryBatch()));
+    subscription.sendResponse(new Records(Result.OK, state.getEntryBatch()));
   }
 
   private void readCommittedRecords(Subscription subscription, long commitEnd) {
@@ -261,7 +286,8 @@ public final class SubscriptionService implements ReplicaTable.Observer {
       end(subscription, response);
       return;
     }
-    sendRecords(subscription, response);
+    subscription.recordPush(response.records());
+    subscription.sendResponse(response);
     pushRecords(subscription, table.findReplica(subscription.id));
   }
 
@@ -314,7 +340,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   }
 
   private void end(Subscription subscription, Records response) {
-    subscription.session.respond(subscription.requestId, response);
+    subscription.sendResponse(response);
     subscription.scope.close();
   }
 
@@ -341,6 +367,9 @@ public final class SubscriptionService implements ReplicaTable.Observer {
 
   private void remove(Subscription subscription) {
     subscription.isRemoved = true;
+    if (subscription.buffer != null) {
+      subscription.buffer.discardRecords();
+    }
     if (subscription.next != null) {
       subscription.next.previous = subscription.previous;
     }

@@ -50,4 +50,9 @@ record QueuedReader(LogReader reader, CallbackQueue queue) implements LogReader 
   public Flow.Publisher<List<LogRecord>> tailRecords(long start) {
     return queue.wrapPublisher(reader.tailRecords(start));
   }
+
+  @Override
+  public Flow.Publisher<List<LogRecord>> tailCoalescedRecords(long start) {
+    return queue.wrapPublisher(reader.tailCoalescedRecords(start));
+  }
 }

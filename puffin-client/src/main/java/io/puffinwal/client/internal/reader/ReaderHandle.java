@@ -55,7 +55,7 @@ public final class ReaderHandle implements LogReader {
     return createPublisher(
         startSequenceInclusive,
         endSequenceExclusive,
-        /* isTailing= */ false,
+        RecordStream.Kind.REPLAY,
         /* settledEnd= */ 0,
         () -> null);
   }
@@ -71,7 +71,17 @@ public final class ReaderHandle implements LogReader {
     return createPublisher(
         startSequenceInclusive,
         Long.MAX_VALUE,
-        /* isTailing= */ true,
+        RecordStream.Kind.TAIL,
+        /* settledEnd= */ 0,
+        () -> null);
+  }
+
+  @Override
+  public Flow.Publisher<List<LogRecord>> tailCoalescedRecords(long startSequenceInclusive) {
+    return createPublisher(
+        startSequenceInclusive,
+        Long.MAX_VALUE,
+        RecordStream.Kind.COALESCED_TAIL,
         /* settledEnd= */ 0,
         () -> null);
   }
@@ -83,20 +93,20 @@ public final class ReaderHandle implements LogReader {
    */
   public Flow.Publisher<List<LogRecord>> replayKnownRecords(
       long start, long end, Supplier<@Nullable LogView> knownView) {
-    return createPublisher(start, end, /* isTailing= */ false, /* settledEnd= */ end, knownView);
+    return createPublisher(start, end, RecordStream.Kind.REPLAY, /* settledEnd= */ end, knownView);
   }
 
   private Flow.Publisher<List<LogRecord>> createPublisher(
       long start,
       long end,
-      boolean isTailing,
+      RecordStream.Kind kind,
       long settledEnd,
       Supplier<@Nullable LogView> knownView) {
     checkRange(start, end);
     return subscriber -> {
       RecordStream stream =
           new RecordStream(
-              dispatcher, service, name, start, end, isTailing, requireNonNull(subscriber));
+              dispatcher, service, name, start, end, kind, requireNonNull(subscriber));
       LogView view = knownView.get();
       dispatcher.startStream(stream, () -> stream.start(view, settledEnd));
     };

@@ -40,11 +40,19 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
   /** A blocked replay keeps its permit this long, which paces the start of thousands of them. */
   private static final long BLOCKED_PERMIT_NANOS = 1_000_000;
 
+  enum Kind {
+    REPLAY,
+    TAIL,
+    /** A tail whose pushes the nodes may delay. */
+    COALESCED_TAIL
+  }
+
   private record ReadyPage(List<LogRecord> records, PageCharge charge) {}
 
   private final CallDispatcher dispatcher;
   private final ReadService service;
   private final LogName name;
+  private final Kind kind;
   private final Flow.Subscriber<? super List<LogRecord>> subscriber;
   private final Scope scope = new Scope(this::signalEnd);
   private final ArrayDeque<ReadyPage> readyPages = new ArrayDeque<>();
@@ -96,11 +104,13 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
       LogName name,
       long startSequence,
       long endSequence,
-      boolean isTailing,
+      Kind kind,
       Flow.Subscriber<? super List<LogRecord>> subscriber) {
     this.dispatcher = dispatcher;
     this.service = service;
     this.name = name;
+    this.kind = kind;
+    boolean isTailing = kind != Kind.REPLAY;
     this.endSequence = endSequence;
     this.subscriber = subscriber;
     retainedSubscriber = subscriber instanceof RetainedSubscriber retained ? retained : null;
@@ -230,6 +240,10 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
 
   long getNextSequence() {
     return nextSequence;
+  }
+
+  boolean isCoalesced() {
+    return kind == Kind.COALESCED_TAIL;
   }
 
   boolean needsPushes() {

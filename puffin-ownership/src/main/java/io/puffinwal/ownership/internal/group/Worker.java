@@ -2,7 +2,7 @@ package io.puffinwal.ownership.internal.group;
 
 /**
  * What a member does with one item, for at most one ownership. The group calls it on its loop, so
- * no method may block. The calls are {@code (startStandby | catchUp)* (acquire release?)? close}.
+ * no method may block. The calls are {@code (startStandby | catchUp | cancelCatchUp)* (acquire release?)? close}.
  */
 public interface Worker {
   /** The client refuses greater tokens, and a slot shares its token among its items. */
@@ -44,6 +44,9 @@ public interface Worker {
 
   /** Prepares to take over at once. */
   void catchUp();
+
+  /** Continues as a standby after {@link #catchUp}, because the move was cancelled. */
+  default void cancelCatchUp() {}
 
   /** Takes over, and fences every owner with a lower token. No token is passed twice. */
   void acquire(long token);

@@ -289,6 +289,8 @@ final class WorkerSet {
       } else if (!isSuccessor) {
         if (worker == null) {
           getWorker().startStandby();
+        } else if (phase != Phase.STANDBY) {
+          worker.cancelCatchUp();
         }
         setPhase(Phase.STANDBY);
       }
