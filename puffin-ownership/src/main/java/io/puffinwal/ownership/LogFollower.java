@@ -1,10 +1,9 @@
 package io.puffinwal.ownership;
 
-import io.puffinwal.client.LogReader;
-import java.util.concurrent.Flow;
 import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.LogNotFoundException;
+import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.TruncatedException;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

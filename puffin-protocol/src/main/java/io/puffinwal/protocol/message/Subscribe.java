@@ -1,8 +1,8 @@
 package io.puffinwal.protocol.message;
 
-import java.time.Duration;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
+import java.time.Duration;
 
 /**
  * Asks a voter to push committed records as {@link Records} with this request's id, in order, while
@@ -25,7 +25,10 @@ public record Subscribe(
 
   /** Creates a request for pushes without a delay. */
   public Subscribe(
-      QuorumLogId id, long startIndexInclusive, long confirmedTombstoneGeneration, int creditBytes) {
+      QuorumLogId id,
+      long startIndexInclusive,
+      long confirmedTombstoneGeneration,
+      int creditBytes) {
     this(id, startIndexInclusive, confirmedTombstoneGeneration, creditBytes, false);
   }
 }

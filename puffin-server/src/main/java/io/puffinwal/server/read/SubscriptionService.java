@@ -1,6 +1,5 @@
 package io.puffinwal.server.read;
 
-import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
@@ -10,6 +9,7 @@ import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Subscribe;
+import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
@@ -138,7 +138,8 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private boolean isScanRequested;
 
   /** Coalesced pushes reserve their bytes from {@code bufferMemory}. */
-  public SubscriptionService(NodeContext context, ReplicaReader reads, AsyncSemaphore bufferMemory) {
+  public SubscriptionService(
+      NodeContext context, ReplicaReader reads, AsyncSemaphore bufferMemory) {
     this.reads = reads;
     loop = context.loop();
     table = context.table();

@@ -237,7 +237,9 @@ public final class RandomWorkload {
         }
       }
       case TAIL -> {
-        if (hasStreamCapacity) {
+        if (hasStreamCapacity && startSequence % 2 == 1) {
+          client.tailCoalescedRecords(log, startSequence);
+        } else if (hasStreamCapacity) {
           client.tailRecords(log, startSequence);
         }
       }

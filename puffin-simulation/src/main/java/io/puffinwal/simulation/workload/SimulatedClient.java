@@ -10,6 +10,7 @@ import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeExpiredException;
@@ -35,6 +36,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Flow;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -197,9 +200,20 @@ public final class SimulatedClient {
   }
 
   public RecordStream tailRecords(LogHistory log, long startSequence) {
+    return startTail(log, startSequence, LogReader::tailRecords);
+  }
+
+  public RecordStream tailCoalescedRecords(LogHistory log, long startSequence) {
+    return startTail(log, startSequence, LogReader::tailCoalescedRecords);
+  }
+
+  private RecordStream startTail(
+      LogHistory log,
+      long startSequence,
+      BiFunction<LogReader, Long, Flow.Publisher<List<LogRecord>>> createPublisher) {
     RecordStream stream = new RecordStream(this, log, startSequence, Long.MAX_VALUE, true);
     streams.add(stream);
-    client.openReader(log.getName()).tailRecords(startSequence).subscribe(stream);
+    createPublisher.apply(client.openReader(log.getName()), startSequence).subscribe(stream);
     return stream;
   }
 

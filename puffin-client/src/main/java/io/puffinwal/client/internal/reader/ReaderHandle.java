@@ -105,8 +105,7 @@ public final class ReaderHandle implements LogReader {
     checkRange(start, end);
     return subscriber -> {
       RecordStream stream =
-          new RecordStream(
-              dispatcher, service, name, start, end, kind, requireNonNull(subscriber));
+          new RecordStream(dispatcher, service, name, start, end, kind, requireNonNull(subscriber));
       LogView view = knownView.get();
       dispatcher.startStream(stream, () -> stream.start(view, settledEnd));
     };

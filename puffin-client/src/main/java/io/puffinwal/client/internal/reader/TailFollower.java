@@ -123,7 +123,11 @@ final class TailFollower {
             cluster,
             service.getSubscriptions(),
             new Subscribe(
-                segment.getId(name), startIndex, subscribedTombstoneGeneration, creditBytes, stream.isCoalesced()),
+                segment.getId(name),
+                startIndex,
+                subscribedTombstoneGeneration,
+                creditBytes,
+                stream.isCoalesced()),
             zoneOffset,
             new SegmentListener(segment));
     if (segmentSubscription == null) {

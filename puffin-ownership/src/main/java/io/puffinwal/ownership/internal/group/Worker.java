@@ -2,7 +2,8 @@ package io.puffinwal.ownership.internal.group;
 
 /**
  * What a member does with one item, for at most one ownership. The group calls it on its loop, so
- * no method may block. The calls are {@code (startStandby | catchUp | cancelCatchUp)* (acquire release?)? close}.
+ * no method may block. The calls are {@code (startStandby | catchUp | cancelCatchUp)* (acquire
+ * release?)? close}.
  */
 public interface Worker {
   /** The client refuses greater tokens, and a slot shares its token among its items. */
