@@ -19,6 +19,8 @@ class CoalescedTailScenarioTest extends Scenario {
   void startWriter() {
     startCluster(1);
     writer = waitForValue(cluster.startClient(ZONE_B, _ -> {}).openWriter(log, 0));
+    // The first record of a segment is pushed by a store read.
+    commitRecords(writer, 1);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -33,7 +35,7 @@ class CoalescedTailScenarioTest extends Scenario {
     }
     runMillis(300);
 
-    assertThat(tail.getNextSequence()).isEqualTo(10);
+    assertThat(tail.getNextSequence()).isEqualTo(11);
     assertThat(pushes.getCount()).isOne();
     assertThat(getVoter(ZONE_A).getStoreReadCount()).isEqualTo(readCount);
   }
@@ -47,8 +49,8 @@ class CoalescedTailScenarioTest extends Scenario {
     commitRecords(writer, 1);
     runMillis(60);
 
-    assertThat(ordinaryTail.getNextSequence()).isOne();
-    assertThat(coalescedTail.getNextSequence()).isZero();
+    assertThat(ordinaryTail.getNextSequence()).isEqualTo(2);
+    assertThat(coalescedTail.getNextSequence()).isOne();
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -59,7 +61,7 @@ class CoalescedTailScenarioTest extends Scenario {
     commitRecords(openWriter(), 2);
     runMillis(300);
 
-    assertThat(tail.getNextSequence()).isEqualTo(5);
+    assertThat(tail.getNextSequence()).isEqualTo(6);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -70,7 +72,7 @@ class CoalescedTailScenarioTest extends Scenario {
     commitRecords(writer, 1);
     runMillis(60);
 
-    assertThat(tail.getNextSequence()).isOne();
+    assertThat(tail.getNextSequence()).isEqualTo(2);
   }
 
   private RecordStream startCoalescedTail(SimulatedClient reader) {
