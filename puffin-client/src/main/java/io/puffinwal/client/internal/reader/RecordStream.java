@@ -67,6 +67,13 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
   private final @Nullable RetainedSubscriber retainedSubscriber;
   private final AtomicLong demand = new AtomicLong();
   private volatile boolean isCancelled;
+
+  /**
+   * True while only a push can make progress, so that demand need not wake the loop. {@link
+   * #request} raises the demand and then reads this, and {@link #advance} does the reverse.
+   */
+  private volatile boolean isWaitingForPush;
+
   private boolean isSubscribed;
   private boolean isEndSignalled;
 
@@ -131,7 +138,8 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
           () ->
               endWithError(
                   new IllegalArgumentException("Demand must be at least 1: count=" + count)));
-    } else if (demand.getAndUpdate(old -> old + count < 0 ? Long.MAX_VALUE : old + count) == 0) {
+    } else if (demand.getAndUpdate(old -> old + count < 0 ? Long.MAX_VALUE : old + count) == 0
+        && !isWaitingForPush) {
       dispatcher.executeStreamTask(this::advance);
     }
   }
@@ -495,6 +503,7 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
 
   /** Delivers what the subscriber has asked for, then fetches further records. */
   void advance() {
+    isWaitingForPush = false;
     if (view == null) {
       return;
     }
@@ -514,6 +523,7 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     long committedEnd = Math.min(endSequence, view.endSequence());
     if (follower != null && follower.receivesPushes()) {
       follower.continuePushes();
+      isWaitingForPush = follower.receivesPushes();
     } else if (nextSequence < committedEnd && retainedSubscriber != null && demand.get() == 0) {
       retainedSubscriber.handleBacklog();
     } else if (nextSequence < committedEnd) {
