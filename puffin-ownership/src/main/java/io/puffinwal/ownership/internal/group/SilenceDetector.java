@@ -79,7 +79,9 @@ final class SilenceDetector {
     if (gracePhase != GracePhase.NONE && activeTickCount < RECONNECTED_TICK_COUNT) {
       resetSilence(0);
     } else if (!observeRecords()) {
-      silenceNanos += context.getHeartbeatIntervalNanos();
+      // A grace period is elapsed time, of which a slow member's tick covers several intervals.
+      long elapsedGraceNanos = Math.min(-silenceNanos, Math.min(tickGapNanos, timeoutNanos));
+      silenceNanos += Math.max(context.getHeartbeatIntervalNanos(), elapsedGraceNanos);
       if (silenceNanos >= Math.max(timeoutNanos / 3, nextQuerySilenceNanos)) {
         // Queries become rarer once no decision is imminent.
         nextQuerySilenceNanos = silenceNanos + Math.max(0, silenceNanos - 3 * timeoutNanos) / 2;
