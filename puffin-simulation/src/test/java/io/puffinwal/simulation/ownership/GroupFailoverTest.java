@@ -86,6 +86,7 @@ class GroupFailoverTest extends GroupScenario {
 
     victim.kill();
     simulation.waitUntil(() -> !simulation.getOwnerName(logName).equals(victim.name));
+    simulation.waitUntil(() -> simulation.router.getAssignment(logName).standby().isPresent());
     Duration buildDuration =
         simulation.measureUntil(
             () ->

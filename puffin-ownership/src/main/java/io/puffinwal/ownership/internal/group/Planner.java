@@ -27,6 +27,14 @@ final class Planner {
 
   private static final long STANDBY_ROUND_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * After it has promoted a standby, the planner starts no standby and no move for this long. Their
+   * reads would compete with the takeovers, the members that failed together are not all evicted
+   * yet, and a new coordinator's first full plan would delay those evictions
+   * (journal/zone-failover-time.md).
+   */
+  static final long TAKEOVER_NANOS = Duration.ofMillis(1500).toNanos();
+
   /** A group without owners waits at most this long for further members. */
   private static final long MAX_STARTUP_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -44,6 +52,10 @@ final class Planner {
   private int lastMemberId;
   private @Nullable UnitLayout layout;
   private @Nullable Long standbyRoundNanos;
+
+  /** The first promotion since the last full plan. */
+  private @Nullable Long promotionNanos;
+
   private boolean isStarting;
   private long firstAdmissionNanos;
   private long lastAdmissionNanos;
@@ -160,6 +172,7 @@ final class Planner {
     timer.startPlan(nowNanos);
     failures.removeExpired(nowNanos);
     boolean hasOwner = false;
+    boolean lacksOwner = false;
     Map<Integer, MemberInfo> members = new HashMap<>(table.getMembers());
     for (Map.Entry<Long, Assignment> unit : table.getAssignments().entrySet()) {
       Assignment repaired = repairAssignment(unit.getKey(), unit.getValue(), members, nowNanos);
@@ -167,8 +180,16 @@ final class Planner {
         table.assignments.put(unit.getKey(), repaired);
       }
       hasOwner |= repaired.ownerId() != NO_MEMBER;
+      lacksOwner |= repaired.ownerId() == NO_MEMBER;
     }
     deadlineByUnit.keySet().removeIf(unitKey -> !table.getUnitAssignment(unitKey).isMoving());
+    if (promotionNanos != null
+        && !lacksOwner
+        && !timer.hasPassed(promotionNanos + TAKEOVER_NANOS)) {
+      removeDrainedMembers();
+      return;
+    }
+    promotionNanos = null;
     UnitLayout current = updateLayout();
     if (current != null && (hasOwner || hasStarted())) {
       isStarting = false;
@@ -209,6 +230,7 @@ final class Planner {
       assignment = assignment.withSuccessor(NO_MEMBER);
     }
     if (assignment.ownerId() != NO_MEMBER && !members.containsKey(assignment.ownerId())) {
+      promotionNanos = promotionNanos == null ? nowNanos : promotionNanos;
       boolean prefersSuccessor = assignment.isReleasing() || assignment.standbyId() == NO_MEMBER;
       assignment =
           assignment.withOwner(

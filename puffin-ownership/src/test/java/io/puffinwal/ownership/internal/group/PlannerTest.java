@@ -41,6 +41,7 @@ class PlannerTest {
         .allMatch(index -> owners[index] == newId);
 
     planner.evictMember("member1000", nowNanos);
+    finishTakeovers();
     finishMoves();
 
     int[] finalOwners = listOwners(catalog);
@@ -65,11 +66,49 @@ class PlannerTest {
                     table.findMember(old.ownerId()) == null ? old.standbyId() : old.ownerId()));
     // The mean is 606.
     assertThat(summarizeLoads(catalog).getMax()).isLessThan(700);
+    finishTakeovers();
     finishMoves();
     assertThat(summarizeLoads(catalog).getMax()).isLessThan(630);
     assertThat(table.getAssignments().values())
         .allMatch(
             assignment -> !getZone(assignment.ownerId()).equals(getZone(assignment.standbyId())));
+  }
+
+  @Test
+  void newStandbysWaitForTheTakeoversButNotForLaterEvictions() {
+    Catalog catalog = createCatalog(3600);
+    IntStream.range(0, 9).forEach(index -> admitMember(index, catalog));
+    finishMoves();
+
+    planner.evictMember("member0", nowNanos);
+    planner.updatePlan(nowNanos);
+    nowNanos += Planner.TAKEOVER_NANOS - 1;
+    planner.evictMember("member3", nowNanos);
+    planner.updatePlan(nowNanos);
+
+    assertThat(table.getAssignments().values())
+        .allMatch(assignment -> table.findMember(assignment.ownerId()) != null)
+        .noneMatch(Assignment::isMoving)
+        .anyMatch(assignment -> assignment.standbyId() == Assignment.NO_MEMBER);
+    assertThat(planner.isPlanDue(++nowNanos)).isTrue();
+    finishMoves();
+    assertThat(table.getAssignments().values())
+        .allMatch(assignment -> table.findMember(assignment.standbyId()) != null);
+  }
+
+  @Test
+  void itemWithoutAStandbyGetsAnOwnerDuringTheTakeovers() {
+    Catalog catalog = createCatalog(3600);
+    IntStream.range(0, 9).forEach(index -> admitMember(index, catalog));
+    finishMoves();
+
+    for (String memberName : List.of("member0", "member1")) {
+      planner.evictMember(memberName, nowNanos);
+      planner.updatePlan(nowNanos);
+    }
+
+    assertThat(table.getAssignments().values())
+        .allMatch(assignment -> table.findMember(assignment.ownerId()) != null);
   }
 
   @Test
@@ -160,6 +199,11 @@ class PlannerTest {
 
   private String getZone(int memberId) {
     return table.findMember(memberId).zone();
+  }
+
+  private void finishTakeovers() {
+    planner.updatePlan(nowNanos);
+    nowNanos += Planner.TAKEOVER_NANOS;
   }
 
   private void finishMoves() {
