@@ -2,12 +2,14 @@ package io.puffinwal.runtime.transport;
 
 import io.puffinwal.runtime.TaskScheduler;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 
 /**
  * Writes the queued frames at the end of each loop iteration. Nothing waits for a timer: senders
- * that want larger writes batch above the transport. Bulk connections write last and share a byte
- * budget per iteration, which bounds the time that their copying and encryption add to an append.
- * Used only on the loop.
+ * that want larger writes batch above the transport. Append connections write first, so that an
+ * acknowledgement does not wait for the pushes to many readers. Bulk connections write last and
+ * share a byte budget per iteration, which bounds the time that their copying and encryption add to
+ * an append. Used only on the loop.
  */
 final class FlushScheduler {
   private static final int BULK_BYTES_PER_ITERATION = 256 << 10;
@@ -21,7 +23,8 @@ final class FlushScheduler {
 
   private static final long EXCESS_NANOS_PER_CONTROL_READ = 4 * TaskScheduler.SLICE_NANOS;
 
-  private final ArrayDeque<NettyConnection> connections = new ArrayDeque<>();
+  private final ArrayDeque<NettyConnection> appendConnections = new ArrayDeque<>();
+  private final ArrayDeque<NettyConnection> controlConnections = new ArrayDeque<>();
   private final ArrayDeque<NettyConnection> bulkConnections = new ArrayDeque<>();
 
   /**
@@ -29,6 +32,9 @@ final class FlushScheduler {
    * an overloaded loop more do, or each request of a takeover would wait for many long iterations.
    */
   private final ArrayDeque<NettyConnection> yieldedConnections = new ArrayDeque<>();
+
+  /** The number of leading {@link #controlConnections} that the previous flush has deferred. */
+  private int deferredControlCount;
 
   private long controlReadNanos;
   private long resumeNanos;
@@ -40,7 +46,11 @@ final class FlushScheduler {
 
   /** Adds a connection that has queued bytes and can write, and has not been added yet. */
   void addConnection(NettyConnection connection) {
-    (connection.isBulk() ? bulkConnections : connections).add(connection);
+    if (connection.isControl()) {
+      controlConnections.add(connection);
+    } else {
+      (connection.isBulk() ? bulkConnections : appendConnections).add(connection);
+    }
   }
 
   /** Returns the bytes that bulk connections may still read in this iteration; may be negative. */
@@ -89,14 +99,20 @@ final class FlushScheduler {
     }
   }
 
-  /** Ends an iteration. Returns true if a connection may have bytes left to read or write. */
-  boolean flushConnections() {
+  /**
+   * Ends an iteration. Returns true if a connection may have bytes left to read or write.
+   *
+   * @param shouldYield checked before each write of a control connection. If it is true, the
+   *     remaining ones are deferred to the next call, which writes them unconditionally
+   */
+  boolean flushConnections(BooleanSupplier shouldYield) {
     controlReadNanos = 0;
     resumeControlReads();
     bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
-    for (int count = connections.size(); count > 0; count--) {
-      connections.remove().flush(MAX_WRITE_BYTES);
+    for (int count = appendConnections.size(); count > 0; count--) {
+      appendConnections.remove().flush(MAX_WRITE_BYTES);
     }
+    flushControlConnections(shouldYield);
     int remainingBytes = BULK_BYTES_PER_ITERATION;
     while (remainingBytes > 0 && !bulkConnections.isEmpty()) {
       remainingBytes -=
@@ -106,6 +122,19 @@ final class FlushScheduler {
     boolean mayRead = hasUnreadBytes;
     hasUnreadBytes = false;
     hasReadBacklog = false;
-    return mayRead || !connections.isEmpty() || !bulkConnections.isEmpty();
+    return mayRead
+        || !appendConnections.isEmpty()
+        || !controlConnections.isEmpty()
+        || !bulkConnections.isEmpty();
+  }
+
+  private void flushControlConnections(BooleanSupplier shouldYield) {
+    int connectionCount = controlConnections.size();
+    for (int index = 0;
+        index < connectionCount && (index < deferredControlCount || !shouldYield.getAsBoolean());
+        index++) {
+      controlConnections.remove().flush(MAX_WRITE_BYTES);
+    }
+    deferredControlCount = controlConnections.size();
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
@@ -30,6 +31,18 @@ import org.jspecify.annotations.Nullable;
  */
 class IoLoop implements EventLoop {
   static final long TASK_SLICE_NANOS = 500_000;
+
+  /**
+   * After a longer iteration, one more would delay control messages more than they delay a task.
+   */
+  private static final long MAX_YIELDING_ITERATION_NANOS = 2 * TASK_SLICE_NANOS;
+
+  /**
+   * A park ends with a timer's wakeup and a poll, which a shorter one rarely saves. See
+   * journal/node-loop-at-full-size.md.
+   */
+  private static final long MIN_READ_DEFERRAL_NANOS = 400_000;
+
   private static final SecureRandom ENTROPY = new SecureRandom();
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -49,6 +62,7 @@ class IoLoop implements EventLoop {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final TaskScheduler taskScheduler =
       new TaskScheduler(slice -> pendingSlice = slice, System::nanoTime);
+  private final BooleanSupplier controlWriteYieldCondition = this::shouldControlWritesYield;
   private final LoopMonitor monitor;
   private final Thread thread;
   private final ManualIoEventLoop nettyLoop;
@@ -145,7 +159,9 @@ class IoLoop implements EventLoop {
 
   @Override
   public void deferSocketReads(long deadlineNanos) {
-    readDeadlineNanos = deadlineNanos;
+    long nowNanos = System.nanoTime();
+    readDeadlineNanos =
+        deadlineNanos - nowNanos < MIN_READ_DEFERRAL_NANOS ? nowNanos : deadlineNanos;
   }
 
   @Override
@@ -222,7 +238,7 @@ class IoLoop implements EventLoop {
         mayHaveWork = runIteration(mayHaveWork);
       }
       if (!hasFailed) {
-        flushScheduler.flushConnections();
+        flushScheduler.flushConnections(() -> false);
       }
     } catch (Throwable cause) {
       reportFatalError(cause);
@@ -270,9 +286,14 @@ class IoLoop implements EventLoop {
 
   private boolean flushConnections() {
     Object interruptedActivity = monitor.switchActivity(LoopMonitor.SocketActivity.SOCKET_WRITE);
-    boolean mayHaveWork = flushScheduler.flushConnections();
+    boolean mayHaveWork = flushScheduler.flushConnections(controlWriteYieldCondition);
     monitor.switchActivity(interruptedActivity);
     return mayHaveWork;
+  }
+
+  /** On a node, a queued task is usually a finished journal write, which acknowledgements await. */
+  private boolean shouldControlWritesYield() {
+    return !tasks.isEmpty() && previousIterationNanos < MAX_YIELDING_ITERATION_NANOS;
   }
 
   /** A long iteration that follows a short one is usually a pause of the process, not load. */

@@ -135,6 +135,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return frameReader.getBufferBytes() + (long) frameCount * meanFrameBytes;
   }
 
+  boolean isControl() {
+    return trafficClass == TrafficClass.CONTROL;
+  }
+
   boolean isBulk() {
     return trafficClass == TrafficClass.BULK || trafficClass == TrafficClass.BULK_APPEND;
   }
