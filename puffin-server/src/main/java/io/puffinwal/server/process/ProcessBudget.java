@@ -39,6 +39,10 @@ record ProcessBudget(long heapBytes, long cacheBytes, int maxSocketCount, Sessio
   private static final long MIN_BUFFER_BYTES = 32 << 20;
   private static final long MAX_BUFFER_BYTES = 2L << 30;
   private static final long MIN_CACHE_BYTES = 4 << 20;
+
+  /** The default memory tier leaves half of the available memory unused, but at most this much. */
+  private static final long MAX_UNUSED_BYTES = 2L << 30;
+
   private static final int BYTES_PER_SOCKET = 32 << 10;
   private static final int HEAP_BYTES_PER_REQUEST = 1 << 10;
 
@@ -73,12 +77,12 @@ record ProcessBudget(long heapBytes, long cacheBytes, int maxSocketCount, Sessio
         Math.clamp(Math.min(offHeapBytes / 8, heapBytes / 4), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
     // The second bufferBytes covers BYTES_PER_SOCKET and the allocator's fragmentation.
     long reservedBytes = STORAGE_BUFFER_BYTES + NodePool.MIN_QUEUE_BUDGET_BYTES + 2 * bufferBytes;
+    long availableBytes = offHeapBytes - reservedBytes;
+    long defaultBytes = Math.max(availableBytes / 2, availableBytes - MAX_UNUSED_BYTES);
     long cacheBytes =
         configuredCacheBytes.orElse(
-            Math.max(
-                MIN_CACHE_BYTES,
-                Math.min((offHeapBytes - reservedBytes) / 2, store.capacityBytes() / 4)));
-    if (cacheBytes > offHeapBytes - reservedBytes) {
+            Math.max(MIN_CACHE_BYTES, Math.min(defaultBytes, store.capacityBytes() / 2)));
+    if (cacheBytes > availableBytes) {
       throw new ConfigException(
           "Not enough memory outside the heap: storage.cacheSize=%s buffers=%s available=%s. %s"
               .formatted(

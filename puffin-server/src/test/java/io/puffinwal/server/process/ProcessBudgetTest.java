@@ -19,8 +19,8 @@ class ProcessBudgetTest {
     "512, 4, 32",
     "1024, 160, 64",
     "4096, 1096, 256",
-    "16384, 4840, 1024",
-    "65536, 21864, 2048"
+    "16384, 7632, 1024",
+    "65536, 41680, 2048"
   })
   void scalesWithMemory(long memoryMib, long expectedCacheMib, long expectedBufferMib) {
     var resources =
@@ -31,6 +31,18 @@ class ProcessBudgetTest {
 
     assertThat(budget.cacheBytes()).isEqualTo(expectedCacheMib * MIB);
     assertThat(budget.sessions().bufferBytes()).isEqualTo(expectedBufferMib * MIB);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20480, 10240", "512000, 12144"})
+  void limitsDefaultCacheByDirectMemoryAndCapacity(long capacityMib, long expectedCacheMib) {
+    var resources = new ProcessResources(32768 * MIB, 8192 * MIB, 18432 * MIB, 1 << 20);
+    StoreSettings store = StoreSettings.createDefault(capacityMib * MIB);
+
+    ProcessBudget budget =
+        ProcessBudget.divideResources(resources, store, FILE_COUNT, Optional.empty());
+
+    assertThat(budget.cacheBytes()).isEqualTo(expectedCacheMib * MIB);
   }
 
   @ParameterizedTest

@@ -14,9 +14,9 @@ import java.util.function.Supplier;
  * See journal/sorted-runs.md. Used only on the event loop; tasks do the copying.
  *
  * <p>When a log's oldest journal record is about to leave the memory tier, all of that log's
- * records in memory move to the archive. Each run of a log thus spans most of the tier. Records
- * that left it unsorted, as after a restart, are a backlog: they are loaded sequentially into a
- * part of the tier and sorted from there.
+ * records in memory move to the archive. Each run of a log thus spans most of the tier, unless
+ * space is short. Records that left it unsorted, as after a restart, are a backlog: they are loaded
+ * sequentially into a part of the tier and sorted from there.
  */
 final class RunSorter {
   /** Repair copies logs in this order, so it reads a run sequentially. */
@@ -122,16 +122,20 @@ final class RunSorter {
     return cacheBytes - borrowedBytes;
   }
 
-  /**
-   * The last quarter of the window is for the appends that arrive until a pass reaches a log.
-   * Sorted records exist twice until their journal files are released, so runs are shorter when
-   * space is short.
-   */
+  /** The last quarter of the window is for the appends that arrive until a pass reaches a log. */
   private long getExpiryOffset() {
+    return journal.getEndOffset() - Math.min(getWindowBytes(), evictingTierBytes) * 3 / 4;
+  }
+
+  /**
+   * Sorted records exist twice until their journal files are released, so runs are shorter when
+   * space is short. They still start at the expiry offset, because younger records may be trimmed
+   * in memory.
+   */
+  private long getRunEndOffset() {
     long spareBytes = policy.getNearlyFullBytes() - context.table().getLiveBytes();
     long maxRunBytes = Math.max(spareBytes / 4, policy.getCapacityBytes() / 64);
-    return journal.getEndOffset()
-        - Math.min(Math.min(getWindowBytes(), evictingTierBytes) * 3 / 4, maxRunBytes);
+    return Math.min(journal.getEndOffset(), getExpiryOffset() + maxRunBytes);
   }
 
   /** Sorts the expiring logs, and one buffer of the backlog. No other relocation may be running. */
@@ -163,9 +167,7 @@ final class RunSorter {
 
   private void sortFromMemory(List<IndexedLog> logs, Runnable onComplete) {
     Supplier<StreamRanges> cachedRange =
-        () ->
-            StreamRanges.ofRange(
-                StreamId.JOURNAL, journal.getCachedOffset(), journal.getEndOffset());
+        () -> StreamRanges.ofRange(StreamId.JOURNAL, journal.getCachedOffset(), getRunEndOffset());
     orderLogs(
         logs,
         ordered ->

@@ -19,7 +19,7 @@ class SortedRunTest {
   private static final StoreSettings SETTINGS =
       StoreSettings.createDefault(64 << 20).withFileBytes(64 << 10).withCacheBytes(1 << 20);
 
-  private final StoreFixture fixture = new StoreFixture(1, SETTINGS, 360);
+  private StoreFixture fixture = new StoreFixture(1, SETTINGS, 360);
   private int diskReadCount;
   private long archiveBytes;
 
@@ -88,6 +88,28 @@ class SortedRunTest {
   }
 
   @Test
+  void leavesRecordsThatAreTrimmedInMemoryEvenIfSpaceIsShort() {
+    openStoreWithLargeTier();
+
+    appendRecords(120, 32, 0);
+
+    assertThat(fixture.store.getStatistics().liveBytes()).isGreaterThan(6_000_000);
+    assertThat(archiveBytes).isZero();
+  }
+
+  @Test
+  void sortsShorterRunsOnceIfSpaceIsShort() {
+    openStoreWithLargeTier();
+
+    appendRecords(66, Integer.MAX_VALUE, 0);
+
+    assertThat(diskReadCount).isZero();
+    assertThat(archiveBytes).isBetween(1L, fixture.store.getStatistics().liveBytes());
+    assertThat(fixture.store.isFull()).isFalse();
+    assertThat(measureRecordsPerDiskRead(listLogs())).isGreaterThan(40);
+  }
+
+  @Test
   void sortsLongLivedLogsAmongShortLivedOnes() {
     appendRecords(60, 2, 5);
 
@@ -123,6 +145,14 @@ class SortedRunTest {
     assertThat(fixture.listFiles("journal-")).doesNotContain("journal-000000000100");
     fixture.restartAfterPowerLoss();
     assertThat(measureRecordsPerDiskRead(listLogs())).isGreaterThan(5);
+  }
+
+  /** The tier holds 50 s of the appends, and is half of the capacity. */
+  private void openStoreWithLargeTier() {
+    StoreSettings settings =
+        StoreSettings.createDefault(20 << 20).withFileBytes(64 << 10).withCacheBytes(10 << 20);
+    fixture = new StoreFixture(1, settings, 360);
+    countDiskRequests();
   }
 
   /** Each second, trims all logs but the first {@code untrimmedLogCount} to their retention. */
