@@ -85,7 +85,7 @@ class GroupFailoverTest extends GroupScenario {
     String logName = victim.listServedLogs().getFirst();
 
     victim.kill();
-    simulation.waitUntil(() -> !simulation.getOwnerName(logName).equals(victim.name));
+    simulation.waitUntil(() -> simulation.router.getAssignment(logName).standby().isEmpty());
     simulation.waitUntil(() -> simulation.router.getAssignment(logName).standby().isPresent());
     Duration buildDuration =
         simulation.measureUntil(
