@@ -19,11 +19,19 @@ final class RandomSettings {
 
   static ClusterSettings drawClusterSettings(RandomSource random, SeedProfile profile) {
     int zoneCount = random.pickInt(3, 3, 3, 3, 5);
+    int nodesPerZone =
+        zoneCount == 3 ? random.pickInt(1, 1, 2, 2, 3) : random.pickInt(1, 1, 1, 2, 2, 3);
+    int partitionCount =
+        switch (profile) {
+          case MANY_LOGS -> 1;
+          case MOVES -> 8;
+          default -> random.pickInt(1, 2, 3, 4);
+        };
     var settings =
         new ClusterSettings(
             zoneCount,
-            zoneCount == 3 ? random.pickInt(1, 1, 2, 2, 3) : random.pickInt(1, 1, 1, 2, 2, 3),
-            profile == SeedProfile.MANY_LOGS ? 1 : random.pickInt(1, 2, 3, 4),
+            profile == SeedProfile.MOVES ? Math.max(2, nodesPerZone) : nodesPerZone,
+            partitionCount,
             random.pickInt(64, 128, 512),
             random.nextBoolean() ? 0 : random.nextDouble(0.5),
             drawStoreSettings(random, profile),

@@ -6,7 +6,9 @@ import java.util.Arrays;
 
 /** The load of a seed. The rare profiles reach limits that the common one is too small for. */
 enum SeedProfile {
-  COMMON(910),
+  COMMON(860),
+  /** Enough nodes and partitions for logs to leave the voters that their writers cannot reach. */
+  MOVES(50),
   /** The smallest capacity that a store allows, and more records than fit. */
   FULL_DISKS(80),
   /** Records up to the size limit, so that uncommitted tails reach theirs. */

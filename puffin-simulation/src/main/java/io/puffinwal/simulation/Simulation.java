@@ -23,6 +23,7 @@ import io.puffinwal.simulation.workload.RandomWorkload;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,10 +55,13 @@ public final class Simulation {
   private final @Nullable RollingUpgrade upgrade;
   private final RetentionLimits limits;
 
-  private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
+  private Simulation(long seed, Set<Fault> forcedFaults, @Nullable Consumer<String> traceOutput) {
     scheduler = new Scheduler(seed, traceOutput);
     random = scheduler.getRandom().split();
-    profile = SeedProfile.drawProfile(random);
+    profile =
+        forcedFaults.contains(Fault.CLIENT_VOTER_PARTITION)
+            ? SeedProfile.MOVES
+            : SeedProfile.drawProfile(random);
     ClusterSettings settings = RandomSettings.drawClusterSettings(random, profile);
     if (settings.zoneCount() == 5 && seed % 4 == 0) {
       settings = settings.withZoneCount(7);
@@ -119,9 +123,13 @@ public final class Simulation {
   /** Runs {@code seed} with {@code forcedFaults} in addition to the faults that it draws. */
   public static Report runSeed(
       long seed, Set<Fault> forcedFaults, @Nullable Consumer<String> traceOutput) {
-    Simulation simulation = new Simulation(seed, traceOutput);
+    Simulation simulation = new Simulation(seed, forcedFaults, traceOutput);
+    Set<Fault> frequentFaults = new HashSet<>(forcedFaults);
+    if (simulation.profile == SeedProfile.MOVES) {
+      frequentFaults.add(Fault.CLIENT_VOTER_PARTITION);
+    }
     FaultInjector faults =
-        new FaultInjector(simulation.cluster, forcedFaults, simulation::startClient);
+        new FaultInjector(simulation.cluster, frequentFaults, simulation::startClient);
     simulation.cluster.getNetwork().addObserver(faults);
     Violation violation =
         findViolation(
@@ -156,7 +164,7 @@ public final class Simulation {
 
   private void runRounds(FaultInjector faults, boolean isSequenceForced) {
     List<LogHistory> logs =
-        IntStream.range(0, random.pickInt(1, 1, 2, 3))
+        IntStream.range(0, profile == SeedProfile.MOVES ? 8 : random.pickInt(1, 1, 2, 3))
             .mapToObj(index -> cluster.getOracle().getLog("log" + index))
             .toList();
     for (int count = random.nextInt(2, 5); count > 0; count--) {

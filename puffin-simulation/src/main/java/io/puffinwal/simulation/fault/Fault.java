@@ -57,6 +57,8 @@ public enum Fault {
   CLIENT_CPU_STARVATION(Scope.CLIENT),
   CLIENT_CLOCK_STEP(Scope.CLIENT),
   CLIENT_PARTITION(Scope.CLIENT),
+  /** A client cannot reach a minority of zones, nor a further node to which it appends. */
+  CLIENT_VOTER_PARTITION(Scope.CLIENT),
   THROWING_CALLBACK(Scope.CLIENT),
   THROWING_SUBSCRIBER(Scope.CLIENT),
   /** An append callback that appends, truncates or closes its writer. */

@@ -9,7 +9,10 @@ import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.SimulatedNetwork;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** Partitions, resets, and the loss or delay of one type of message. */
@@ -72,6 +75,37 @@ final class NetworkFaults {
         other -> (zoneMask & (1 << other.zoneIndex())) != 0);
   }
 
+  /**
+   * Leaves a quorum that {@code client} reaches only through a forwarder. Returns false if it has
+   * no append connection, or is partitioned already.
+   */
+  boolean partitionClientFromVoter(SimulatedProcess client) {
+    List<Host> voters =
+        network.listConnections(client).stream()
+            .filter(connection -> connection.getTrafficClass().isAppend())
+            .map(connection -> connection.getPeerProcess().getHost())
+            .toList();
+    if (voters.isEmpty()
+        || voters.stream().anyMatch(voter -> isPartitioned(client.getHost(), voter))) {
+      return false;
+    }
+    Host voter = random.pickElement(voters);
+    int zoneCount = cluster.getSettings().zoneCount();
+    int firstZoneIndex = voter.zoneIndex() + random.nextInt(1, zoneCount / 2 + 2);
+    addPartition(
+        client + " and " + voter + " and a minority of zones from " + firstZoneIndex % zoneCount,
+        client.getHost()::equals,
+        other ->
+            other.equals(voter)
+                || Math.floorMod(other.zoneIndex() - firstZoneIndex, zoneCount) < zoneCount / 2,
+        () -> random.drawNanos(500, 6000));
+    return true;
+  }
+
+  private boolean isPartitioned(Host left, Host right) {
+    return network.isBlocked(left, right) || network.isBlocked(right, left);
+  }
+
   private void isolateHosts(String description, Predicate<Host> side) {
     addPartition(description + " and all others", side, side.negate());
     if (random.nextBoolean()) {
@@ -80,15 +114,22 @@ final class NetworkFaults {
   }
 
   private void addPartition(String description, Predicate<Host> left, Predicate<Host> right) {
+    addPartition(description, left, right, timer::drawDurationNanos);
+  }
+
+  private void addPartition(
+      String description, Predicate<Host> left, Predicate<Host> right, LongSupplier durationNanos) {
     int directionMask = random.pickInt(1, 2, 3, 3);
     cluster
         .getScheduler()
         .writeTrace("partition between", description, "directions =", directionMask);
-    timer.scheduleRecovery(
+    timer.scheduleEnd(
+        durationNanos.getAsLong(),
         network.addPartition(
             (source, destination) ->
                 ((directionMask & 1) != 0 && left.test(source) && right.test(destination))
-                    || ((directionMask & 2) != 0 && right.test(source) && left.test(destination))));
+                    || ((directionMask & 2) != 0 && right.test(source) && left.test(destination))),
+        true);
   }
 
   private Predicate<Delivery> createTypeFilter(Host host) {

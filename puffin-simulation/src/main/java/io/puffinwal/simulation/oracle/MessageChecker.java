@@ -42,6 +42,7 @@ import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.protocol.message.Trim;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.protocol.message.Welcome;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.simulation.runtime.Delivery;
@@ -313,11 +314,17 @@ final class MessageChecker implements SimulatedNetwork.Observer {
     if (append.id().name().isRegister()) {
       return;
     }
-    Segment segment =
-        MetadataEntryCodec.decode(append.records().copyPayloads().getFirst()).findOpenSegment();
+    MetadataEntry entry = MetadataEntryCodec.decode(append.records().copyPayloads().getFirst());
+    Segment segment = entry.findOpenSegment();
     if (segment == null) {
       return;
     }
+    Segment previous = entry.segments().get(Math.max(0, entry.segments().size() - 2));
+    oracle.countPathIf(
+        previous.epoch() == segment.epoch()
+            && previous.partition() != segment.partition()
+            && RecoveryEpochs.isRecoveryEpoch(previous.closingEpoch()),
+        RarePath.LOG_MOVED_BY_RECOVERY);
     oracle.getQuorumLog(segment.getId(append.id().name())).startSequence = segment.startSequence();
     Seal seal = new Seal(append.id(), append.epoch(), segment.ownerId(), 0);
     Seal winner = metadataLog.winningSeal;

@@ -3,7 +3,6 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.PlacementPolicy;
-import io.puffinwal.simulation.KnownIssue;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.runtime.Host;
@@ -13,9 +12,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Zone C is down, and a client without appends in flight cannot reach one node of zone A. */
 @Tag("slow")
@@ -24,11 +20,7 @@ class UnreachablePartitionScenarioTest extends Scenario {
 
   private SimulatedClient client;
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "KI-371: an idle log stays in a partition without a reachable quorum",
-      withExceptions = KnownIssue.Reproduced.class)
+  @RepeatedTest(SEED_COUNT)
   void idleLogsCommitIfTheirVoterIsUnreachable() {
     assertIdleLogsCommit(/* isVoterUnreachable= */ true);
   }
@@ -100,6 +92,6 @@ class UnreachablePartitionScenarioTest extends Scenario {
         writers.stream().map(writer -> sendRecords(writer, 1).getFirst()).toList();
     runMillis(30_000);
 
-    KnownIssue.assertFixed(() -> assertThat(appends).allMatch(AppendHistory::isAcknowledged));
+    assertThat(appends).allMatch(AppendHistory::isAcknowledged);
   }
 }

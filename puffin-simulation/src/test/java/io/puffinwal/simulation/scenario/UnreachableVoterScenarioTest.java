@@ -10,20 +10,13 @@ import io.puffinwal.simulation.workload.SimulatedClient;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While zone C is down, a voter of zone A drops the packets of a writer, but not of its peers. */
 @Tag("slow")
 class UnreachableVoterScenarioTest extends AffinityScenario {
   private SimulatedClient client;
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "KI-371: a roll waits for the records in flight, and appends are not forwarded",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(SEED_COUNT)
   void appendsCommitThroughTheOtherNodeOfTheZone() {
     disconnectVoterDuringZoneOutage();
 

@@ -20,6 +20,7 @@ record AppendContext(
     MemoryBudget budget,
     SendBudget sendBudget,
     FlushTrigger trigger,
+    StallTimeout stallTimeout,
     ClusterClock clock,
     Queue<LongConsumer> timeListeners,
     Queue<QueueListener> backlogListeners) {}

@@ -58,6 +58,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
             budget,
             new SendBudget(budget),
             trigger,
+            new StallTimeout(),
             clock,
             new ConcurrentLinkedQueue<>(),
             new ConcurrentLinkedQueue<>());
@@ -215,6 +216,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   private void flushStreams() {
     runBacklogListeners();
+    flushedStreams.forEach(AppendStream::updateMoveCause);
     if (!backlogs.isEmpty() && backlogs.sendLogs()) {
       trigger.requestImmediateFlush();
     }
@@ -229,7 +231,9 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
         continue;
       }
       stream.sendFrames();
-      if (stream.isCongested() || backlogs.hasWaitingLogs(stream)) {
+      if (stream.isCongested()
+          || backlogs.hasWaitingLogs(stream)
+          || stream.getMoveCause() != MoveCause.PLACEMENT) {
         stream.getBuilder().withdrawFrames();
       } else if (stream.getRoute().getTrafficClass() == TrafficClass.APPEND) {
         stream.getBuilder().supplyFrames();

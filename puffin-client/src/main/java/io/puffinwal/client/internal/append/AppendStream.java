@@ -7,6 +7,7 @@ import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.placement.DelayEstimator;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.Result;
@@ -32,6 +33,9 @@ final class AppendStream {
   /** The time in which a substitute stores the backlog of a stall. */
   private static final int BACKLOG_TICKS = 20;
 
+  /** A quorum is slow if a commit takes longer than the entries of a thousand concurrent rolls. */
+  private static final long SLOW_COMMIT_NANOS = 50_000_000;
+
   private final AppendContext context;
   private final ClusterView cluster;
   private final Route route;
@@ -55,6 +59,11 @@ final class AppendStream {
   private int stalledTicks;
   private long endSequenceAtTick;
   private long moveStartTick;
+  private long lastRoundTripNanos;
+  private MoveCause moveCause = MoveCause.PLACEMENT;
+
+  /** Null unless the stream has stalled. */
+  private @Nullable QuorumProbe quorumProbe;
 
   AppendStream(AppendContext context, Route route, long streamId) {
     this.context = context;
@@ -107,6 +116,34 @@ final class AppendStream {
    */
   boolean defersMove(boolean hasRecordsInFlight) {
     return (hasRecordsInFlight && findStalledFrame() != null) || cluster.getTick() < moveStartTick;
+  }
+
+  /** Returns the cause of a move that this stream offers now. */
+  MoveCause getMoveCause() {
+    return moveCause;
+  }
+
+  /** Precedes each flush, so that no log sends to a slow quorum after the placement has left it. */
+  void updateMoveCause() {
+    MoveCause previous = moveCause;
+    moveCause = computeMoveCause();
+    if (moveCause != previous && moveCause != MoveCause.PLACEMENT) {
+      slots.requestPendingMoves();
+    }
+  }
+
+  private MoveCause computeMoveCause() {
+    if (quorumProbe != null && quorumProbe.isReachableOnlyByCalls() && findStalledFrame() != null) {
+      return MoveCause.UNREACHABLE_QUORUM;
+    }
+    return isLeaving() && isQuorumSlow() ? MoveCause.SLOW_QUORUM : MoveCause.PLACEMENT;
+  }
+
+  private boolean isQuorumSlow() {
+    Frame frame = window.findFirstFrame();
+    long waitNanos = frame == null ? 0 : cluster.getLoop().getNanoTime() - frame.sentNanos;
+    return Math.max(lastRoundTripNanos, waitNanos) >= SLOW_COMMIT_NANOS
+        || !route.hasResponsiveQuorum();
   }
 
   /** Returns the oldest frame if the stream has stalled because no quorum has answered that. */
@@ -214,6 +251,11 @@ final class AppendStream {
     if (firstFrame != null && stalledTicks >= STALL_TICKS) {
       handleStall(firstFrame);
     }
+    probeStalledQuorum();
+    moveCause = computeMoveCause();
+    if (moveCause != MoveCause.PLACEMENT) {
+      slots.requestPendingMoves();
+    }
     for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
       repairVoter(zoneIndex);
     }
@@ -231,6 +273,18 @@ final class AppendStream {
     // A record may have been added just before the builder's frames were withdrawn.
     sendFrames();
     return window.findFirstFrame() == null;
+  }
+
+  /** Below feature level 6, no call is forwarded. */
+  private void probeStalledQuorum() {
+    Frame stalledFrame = findStalledFrame();
+    if (stalledFrame == null
+        || cluster.getState().featureLevel() < Release.RELEASE_040_FEATURE_LEVEL) {
+      quorumProbe = null;
+    } else {
+      quorumProbe = quorumProbe == null ? new QuorumProbe(context, route) : quorumProbe;
+      quorumProbe.handleTick(stalledFrame);
+    }
   }
 
   /** R17: counts the acknowledgements that were ahead of the old state, and starts new voters. */
@@ -323,9 +377,10 @@ final class AppendStream {
     long receivedNanos = cluster.getLoop().getNanoTime();
     boolean isSample = !frame.isMeasured && ack != null && frame.refusingZones == 0;
     boolean isLeaving = isLeaving();
+    lastRoundTripNanos = isSample ? receivedNanos - frame.sentNanos : lastRoundTripNanos;
     if (isSample && route.getTrafficClass() == TrafficClass.APPEND) {
       DelayEstimator delays = context.delays();
-      delays.recordRoundTrip(receivedNanos - frame.sentNanos, receivedNanos);
+      delays.recordRoundTrip(lastRoundTripNanos, receivedNanos);
       // After a move, the few remaining frames would hide what caused it.
       if (!isLeaving) {
         long firstAckNanos = frame.firstAckNanos - frame.sentNanos;

@@ -3,13 +3,14 @@ package io.puffinwal.client.internal.append;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.protocol.QuorumLogId;
+import java.util.function.Consumer;
 
 /**
  * The segment that a log's owner appends to, whose metadata entry is committed (R10).
  *
  * @param scope fails when the writer is fenced or permanently refused
- * @param onMisplaced runs when records commit in a partition that the client wants to leave. Hot
- *     logs thus move first, and idle ones never
+ * @param onMoveOffer runs when the log should leave the partition. Commits and appends cause most
+ *     offers, so hot logs move first
  */
 public record OpenSegment(
     QuorumLogId id,
@@ -17,4 +18,4 @@ public record OpenSegment(
     AppendQueue queue,
     Scope scope,
     TombstoneGenerationLease lease,
-    Runnable onMisplaced) {}
+    Consumer<MoveCause> onMoveOffer) {}

@@ -47,6 +47,7 @@ public final class SegmentAppender
 
   private @Nullable Runnable onDrained;
   private long bulkEndTick;
+  private int pendingTruncationCount;
   private boolean hasCommitted;
   private boolean isSendRequested;
   private boolean isClosed;
@@ -84,10 +85,15 @@ public final class SegmentAppender
     if (isClosed || queue.isLeaseExpired()) {
       cluster.getLoop().execute(() -> onDone.accept(false));
     } else {
+      pendingTruncationCount++;
       stream
           .getBuilder()
           .addTruncation(
-              new Frame.Truncation(slot, truncationIndex, queue.getTombstoneGeneration(), onDone));
+              new Frame.Truncation(
+                  slot,
+                  truncationIndex,
+                  queue.getTombstoneGeneration(),
+                  onDone.andThen(isCommitted -> pendingTruncationCount--)));
       scheduler.scheduleFlush(stream);
     }
   }
@@ -177,12 +183,36 @@ public final class SegmentAppender
 
   @Override
   public void requestMove() {
-    if (onDrained == null
-        && !isClosed
-        && queue.getSentEnd() > segment.startSequence()
-        && !stream.defersMove(queue.hasRecordsInFlight())) {
-      cluster.getLoop().execute(segment.onMisplaced());
+    if (queue.getSentEnd() > segment.startSequence() && mayMove()) {
+      scheduleMoveOffer();
     }
+  }
+
+  @Override
+  public void requestMoveIfPending() {
+    if ((queue.getAcceptedEnd() > queue.getCommittedEnd() || pendingTruncationCount > 0)
+        && mayMove()) {
+      scheduleMoveOffer();
+    }
+  }
+
+  /** Only an unreachable quorum ends a drain that has started. */
+  private boolean mayMove() {
+    return !isClosed
+        && (stream.getMoveCause() == MoveCause.UNREACHABLE_QUORUM
+            || (onDrained == null && !stream.defersMove(queue.hasRecordsInFlight())));
+  }
+
+  private void scheduleMoveOffer() {
+    MoveCause cause = stream.getMoveCause();
+    cluster
+        .getLoop()
+        .execute(
+            () -> {
+              if (!isClosed) {
+                segment.onMoveOffer().accept(cause);
+              }
+            });
   }
 
   @Override
@@ -259,6 +289,10 @@ public final class SegmentAppender
   @Override
   public int sendRecords() {
     isSendRequested = false;
+    if (stream.getMoveCause() != MoveCause.PLACEMENT && mayMove()) {
+      // A record that is sent now would wait for the old quorum, and delay the roll as long.
+      segment.onMoveOffer().accept(stream.getMoveCause());
+    }
     if (isClosed) {
       return 0;
     }

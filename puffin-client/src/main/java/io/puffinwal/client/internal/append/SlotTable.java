@@ -23,6 +23,9 @@ final class SlotTable {
     /** Offers the log a move in a later task, unless it has appended nothing to this segment. */
     void requestMove();
 
+    /** Offers the log a move in a later task, if it has an uncommitted append or truncation. */
+    void requestMoveIfPending();
+
     /** Stops the writer, because no retry can succeed. */
     void failWriter(String problem);
   }
@@ -69,6 +72,11 @@ final class SlotTable {
       unmovedHandlers = Collections.emptyIterator();
     }
     return !unmovedHandlers.hasNext();
+  }
+
+  /** Offers a move to every log that waits for a commit. */
+  void requestPendingMoves() {
+    handlers.values().forEach(Handler::requestMoveIfPending);
   }
 
   void restartMoves() {

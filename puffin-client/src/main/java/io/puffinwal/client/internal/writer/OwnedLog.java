@@ -7,6 +7,7 @@ import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.append.AppendQueue;
+import io.puffinwal.client.internal.append.MoveCause;
 import io.puffinwal.client.internal.append.OpenSegment;
 import io.puffinwal.client.internal.append.SegmentAppender;
 import io.puffinwal.client.internal.clock.ClockMonitor;
@@ -49,12 +50,6 @@ import org.slf4j.LoggerFactory;
 final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUser {
   private static final Logger LOG = LoggerFactory.getLogger(OwnedLog.class);
 
-  /** Optional rolls must not grow the entry of a log that is never truncated without bound. */
-  private static final int MAX_SEGMENTS_FOR_MOVE = 1024;
-
-  /** A log's appends wait during its move, so it must not queue behind many others. */
-  private static final int MAX_CONCURRENT_MOVE_COUNT = 128;
-
   /** A drain can last as long as nodes refuse the log's records, so it then counts as no move. */
   private static final long MAX_COUNTED_DRAIN_NANOS = 1_000_000_000L;
 
@@ -90,6 +85,9 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
   private boolean isSuspended;
 
   private @Nullable WriterRecovery recovery;
+
+  /** The recovery leaves an unreachable quorum. Any other one stays in the segment's partition. */
+  private boolean isMovingByRecovery;
 
   /** Ends the reports of failed links that a suspension has started. */
   private @Nullable Runnable cancelLinkReports;
@@ -187,11 +185,20 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     return hasClone;
   }
 
-  /** R28: held appends wait only for the connections on which they would commit. */
+  /**
+   * R28: held appends wait only for the connections on which they would commit. Without a quorum on
+   * those, the log moves only after it has sent a record, so a forwarded query must end the hold.
+   */
   @Override
   public ClockQuery.Target getClockTarget() {
+    int partition = appender.getPartition();
+    boolean needsCalls =
+        !cluster.getAppendRoute(partition).hasResponsiveQuorum()
+            && cluster.getCallRoute(partition).hasResponsiveQuorum();
     return new ClockQuery.Target(
-        scope, metadataLogId, cluster.getAppendRoute(appender.getPartition()));
+        scope,
+        metadataLogId,
+        needsCalls ? cluster.getCallRoute(partition) : cluster.getAppendRoute(partition));
   }
 
   private void scheduleCleanup() {
@@ -252,25 +259,36 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     return requireNonNull(metadataLog.getCommittedEntry().findOpenSegment());
   }
 
-  /**
-   * Rolls if the placement prefers another partition and the metadata log can commit that. Returns
-   * true if it has started to.
-   */
+  /** Rolls if the placement prefers another partition. Returns true if it has started to. */
   boolean moveIfMisplaced() {
-    int partition = appender.getPartition();
-    int destination = context.placement().chooseDestination(partition);
-    if (destination != partition
-        && !isRolling
-        && context.rollingScopes().size() < MAX_CONCURRENT_MOVE_COUNT
-        && metadataLog.getCommittedEntry().segments().size() < MAX_SEGMENTS_FOR_MOVE) {
-      if (cluster.getCallRoute(metadataLogId.partition()).hasResponsiveQuorum()) {
-        // An idle log's next append then needs no handshake.
-        cluster.getContinuity().requestConfirmations(cluster.getAppendRoute(destination));
-        rollSegment(destination);
-        return isRolling;
-      }
+    return handleMoveOffer(MoveCause.PLACEMENT);
+  }
+
+  /** Returns true if the log has started to move. */
+  private boolean handleMoveOffer(MoveCause cause) {
+    // R11: records in flight cannot commit without the quorum, so R29 settles the segment's end.
+    boolean needsRecovery =
+        cause == MoveCause.UNREACHABLE_QUORUM && queue.getSentEnd() > queue.getCommittedEnd();
+    if (isSuspended || (isRolling && !needsRecovery)) {
+      return false;
     }
-    return false;
+    int partition = appender.getPartition();
+    int destination = context.moves().chooseDestination(metadataLogId, partition, cause);
+    int segmentCount = metadataLog.getCommittedEntry().segments().size();
+    if (destination == partition
+        || !(needsRecovery || context.moves().permitsRoll(cause, segmentCount))
+        || !cluster.getCallRoute(metadataLogId.partition()).hasResponsiveQuorum()) {
+      return false;
+    }
+    // An idle log's next append then needs no handshake.
+    cluster.getContinuity().requestConfirmations(cluster.getAppendRoute(destination));
+    if (needsRecovery) {
+      isMovingByRecovery = true;
+      suspend();
+    } else {
+      rollSegment(destination);
+    }
+    return isRolling;
   }
 
   /** R11. Does nothing while the log is rolling or after it has stopped. */
@@ -279,11 +297,11 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
       return;
     }
     isRolling = true;
-    context.rollingScopes().add(scope);
+    context.moves().addRoll(scope);
     EventLoop.Timer drainTimer =
         cluster
             .getLoop()
-            .schedule(MAX_COUNTED_DRAIN_NANOS, () -> context.rollingScopes().remove(scope));
+            .schedule(MAX_COUNTED_DRAIN_NANOS, () -> context.moves().removeRoll(scope));
     appender.drain(
         () -> {
           drainTimer.cancel();
@@ -318,7 +336,7 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     metadataLog.suspend();
     truncations.leaveSegment();
     appender.suspend(this::recoverIfNeeded);
-    context.rollingScopes().remove(scope);
+    context.moves().removeRoll(scope);
     recoverIfNeeded();
   }
 
@@ -347,10 +365,17 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
             lease,
             metadataLog,
             truncations,
+            this::chooseRecoveryDestination,
             this::stopForClone,
             (change, reservedEnd) -> metadataLog.resume(change, reservedEnd, this::finishRoll));
     cancelLeaseRegistration();
     recovery.startAttempt();
+  }
+
+  private int chooseRecoveryDestination(int partition) {
+    return isMovingByRecovery
+        ? context.moves().chooseDestination(metadataLogId, partition, MoveCause.UNREACHABLE_QUORUM)
+        : partition;
   }
 
   private void stopLinkReports() {
@@ -540,7 +565,7 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
             queue,
             scope,
             lease,
-            this::moveIfMisplaced);
+            this::handleMoveOffer);
     SegmentAppender started = context.scheduler().startAppender(open);
     leaseRegistration =
         context
@@ -566,7 +591,8 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     isSuspended = false;
     stopLinkReports();
     recovery = null;
-    context.rollingScopes().remove(scope);
+    isMovingByRecovery = false;
+    context.moves().removeRoll(scope);
     if (!isDeleting && !scope.isEnded()) {
       cluster.getCounters().add(Counters.Name.ROLLS, 1);
       appender = startAppender();
@@ -677,7 +703,7 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     hasClone |= metadataLog.hasSeenCloneEntry();
 
     scope.end();
-    context.rollingScopes().remove(scope);
+    context.moves().removeRoll(scope);
     appender.close();
     cancelLeaseRegistration();
     stopLinkReports();

@@ -94,7 +94,7 @@ public final class WriteService implements Watcher {
             memoryWaiters,
             new LinkedHashMap<>(),
             placement,
-            new HashSet<>(),
+            new MoveControl(cluster, placement),
             new OperationQueue(cluster.getLoop(), openPermits),
             new HashSet<>(),
             clockMonitor);

@@ -20,7 +20,7 @@ record WriterContext(
     AdmissionQueue memoryWaiters,
     Map<Integer, LeaseRenewer> leaseRenewers,
     Placement placement,
-    Set<Scope> rollingScopes,
+    MoveControl moves,
     OperationQueue recoveries,
     Set<Scope> recoveryAttempts,
     ClockMonitor clockMonitor) {}

@@ -31,6 +31,7 @@ import io.puffinwal.runtime.rpc.NodePool;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ final class WriterRecovery {
   private final TombstoneGenerationLease lease;
   private final MetadataLogWriter metadataLog;
   private final TruncationWriter truncations;
+  private final IntUnaryOperator chooseNextPartition;
   private final Runnable onClone;
   private final ObjLongConsumer<UnaryOperator<MetadataEntry>> onRecovered;
   private final Backoff backoff = QuorumBackoff.createBackoff();
@@ -81,6 +83,7 @@ final class WriterRecovery {
   /**
    * Prepares the recovery.
    *
+   * @param chooseNextPartition maps the open segment's partition to that of its successor
    * @param onClone runs if a segment holds a record or a truncation of a clone
    * @param onRecovered receives the change of the entry that replaces the open segment, and the end
    *     that is reserved for it
@@ -92,6 +95,7 @@ final class WriterRecovery {
       TombstoneGenerationLease lease,
       MetadataLogWriter metadataLog,
       TruncationWriter truncations,
+      IntUnaryOperator chooseNextPartition,
       Runnable onClone,
       ObjLongConsumer<UnaryOperator<MetadataEntry>> onRecovered) {
     this.context = context;
@@ -100,6 +104,7 @@ final class WriterRecovery {
     this.lease = lease;
     this.metadataLog = metadataLog;
     this.truncations = truncations;
+    this.chooseNextPartition = chooseNextPartition;
     this.onClone = onClone;
     this.onRecovered = onRecovered;
     cluster = context.cluster();
@@ -330,6 +335,6 @@ final class WriterRecovery {
             segment.startSequence() + marker.end(),
             marker.epoch(),
             cluster.getLoop().getRandom().nextInt(2, MAX_ORDINAL_STEP),
-            segment.partition());
+            chooseNextPartition.applyAsInt(segment.partition()));
   }
 }

@@ -1,0 +1,224 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.PlacementPolicy;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.workload.RecordStream;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+
+/**
+ * R11: a writer reaches its segment's quorum only through a forwarder. The log's metadata log is in
+ * the same partition as that segment.
+ */
+class MoveByRecoveryScenarioTest extends Scenario {
+  private static final Duration MAX_STALL = Duration.ofSeconds(1);
+
+  private SimulatedClient client;
+  private SimulatedWriter writer;
+  private int oldPartition;
+
+  @RepeatedTest(SEED_COUNT)
+  void recordsInFlightAndLaterOnesReachATail() {
+    assertMoveContinuesTheLog(PlacementPolicy.AFFINITY);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void logMovesWithHashPlacement() {
+    assertMoveContinuesTheLog(PlacementPolicy.HASH);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void batchThatOnlyTheIsolatedZoneStoresIsSentAgain() {
+    startWriter(/* nodesPerZone= */ 2, PlacementPolicy.AFFINITY);
+    suspendRepair();
+    disconnectVoter(ZONE_A);
+    Runnable allowFrames =
+        dropMessages(matchSegmentRequests(MessageType.APPEND).and(matchReceiverZones(ZONE_B)));
+    List<AppendHistory> batch = writer.appendBatch(List.of(10, 20, 30));
+    waitUntil(() -> storesRecord(getOldVoter(ZONE_C), batch.getLast()));
+    isolateZone(ZONE_C);
+    HeldMessages seals = recordMessages(matchSegmentRequests(MessageType.SEAL));
+    waitUntil(() -> seals.getCount() > 0);
+
+    allowFrames.run();
+
+    waitUntil(() -> batch.stream().allMatch(AppendHistory::isAcknowledged));
+    assertThat(batch).allMatch(append -> append.getSegmentId().partition() != oldPartition);
+    assertThat(replayLog()).isEqualTo(batch.getLast().getSequence() + 1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void truncationOfAnEmptySegmentCommits() {
+    startWriter(/* nodesPerZone= */ 2, PlacementPolicy.AFFINITY);
+    writer.rollSegment(oldPartition);
+    runMillis(100);
+    startZoneOutage();
+    disconnectVoter(ZONE_A);
+
+    Duration stall = measureDuration(() -> waitForValue(writer.truncateLog(2)));
+
+    assertThat(stall).isLessThan(MAX_STALL);
+    assertThat(waitForValue(startClient().getRange(log)).startSequenceInclusive()).isEqualTo(2);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void drainThatHasStartedIsAbandoned() {
+    startWriter(/* nodesPerZone= */ 2, PlacementPolicy.AFFINITY);
+    startZoneOutage();
+    disconnectVoter(ZONE_A);
+    sendRecords(writer, 3);
+    runMillis(10);
+    writer.rollSegment(oldPartition);
+
+    assertThat(measureDuration(() -> commitRecords(writer, 1))).isLessThan(MAX_STALL);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void successorDuringTheRecoveryDecidesTheOutcomes() {
+    startWriter(/* nodesPerZone= */ 2, PlacementPolicy.AFFINITY);
+    startZoneOutage();
+    disconnectVoter(ZONE_A);
+    HeldMessages seals =
+        holdMessages(matchSender(client).and(matchSegmentRequests(MessageType.SEAL)));
+    List<AppendHistory> sentAppends = sendRecords(writer, 3);
+    waitUntil(() -> seals.getCount() > 0);
+    AppendHistory unsentAppend = sendRecords(writer, 1).getFirst();
+    SimulatedWriter successor = openWriter();
+    commitRecords(successor, 1);
+
+    seals.release();
+
+    waitUntil(writer::isFenced);
+    assertThat(sentAppends).allMatch(AppendHistory::isAcknowledged);
+    assertThat(waitForValue(client.resolveAppend(unsentAppend))).isEqualTo(AppendOutcome.ABSENT);
+    commitRecords(successor, 1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void voterThatIsSlowOnEveryPathCausesNoRecovery() {
+    startWriter(/* nodesPerZone= */ 2, PlacementPolicy.AFFINITY);
+    startZoneOutage();
+    network.setSendDelay(getOldVoter(ZONE_A).getHost(), Duration.ofMillis(700));
+
+    assertCommitNeedsNoRecovery();
+    network.setSendDelay(getOldVoter(ZONE_A).getHost(), Duration.ZERO);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void pausedVoterCausesNoRecovery() {
+    startWriter(/* nodesPerZone= */ 2, PlacementPolicy.AFFINITY);
+    startZoneOutage();
+    getOldVoter(ZONE_A).getProcess().pause();
+
+    assertCommitNeedsNoRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void logWithoutADestinationStartsNoRecovery() {
+    startWriter(/* nodesPerZone= */ 1, PlacementPolicy.AFFINITY);
+    isolateZone(ZONE_C);
+    Runnable allowFrames =
+        dropMessages(
+            matchReceiverZones(ZONE_A)
+                .and(delivery -> delivery.connection().getTrafficClass().isAppend()));
+    scheduler.schedule(Duration.ofSeconds(3).toNanos(), allowFrames);
+
+    assertCommitNeedsNoRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void appendThatWaitsForTheClusterTimeCommits() {
+    startWriter(/* nodesPerZone= */ 2, PlacementPolicy.HASH);
+    startZoneOutage();
+    disconnectVoter(ZONE_A);
+    client.getProcess().stepClock(Duration.ofHours(1).toNanos());
+    runMillis(100);
+
+    commitRecords(writer, 1);
+  }
+
+  @RepeatedTest(2)
+  void largeRecordsOnSlowLinksCauseNoRecovery() {
+    appendThroughSlowLinks(/* recordBytes= */ 300_000, /* bytesPerSecond= */ 200_000);
+
+    assertThat(countPath(RarePath.END_RESERVED_BY_CLIENT)).isZero();
+  }
+
+  /** The records take less than 30 s, and one reservation reaches three voters. */
+  @RepeatedTest(2)
+  void smallRecordsOnSlowLinksCauseAtMostOneRecovery() {
+    appendThroughSlowLinks(/* recordBytes= */ 30_000, /* bytesPerSecond= */ 20_000);
+
+    assertThat(countPath(RarePath.END_RESERVED_BY_CLIENT)).isLessThanOrEqualTo(3);
+  }
+
+  private void assertMoveContinuesTheLog(PlacementPolicy policy) {
+    startWriter(/* nodesPerZone= */ 2, policy);
+    RecordStream tail = cluster.startClient(ZONE_B, builder -> {}).tailRecords(log, 0);
+    runMillis(100);
+    startZoneOutage();
+    disconnectVoter(ZONE_A);
+    writer.appendBatch(List.of(10, 20, 30));
+
+    assertThat(measureDuration(() -> commitRecords(writer, 5))).isLessThan(MAX_STALL);
+
+    AppendHistory lastAppend = commitRecords(writer, 1).getFirst();
+    assertThat(lastAppend.getSegmentId().partition()).isNotEqualTo(oldPartition);
+    assertThat(countPath(RarePath.LOG_MOVED_BY_RECOVERY)).isPositive();
+    waitUntil(() -> tail.getNextSequence() == lastAppend.getSequence() + 1);
+  }
+
+  private void assertCommitNeedsNoRecovery() {
+    commitRecords(writer, 3);
+    assertThat(countPath(RarePath.END_RESERVED_BY_CLIENT)).isZero();
+  }
+
+  private void startWriter(int nodesPerZone, PlacementPolicy policy) {
+    startCluster(createSettings(nodesPerZone).withPartitionCount(4));
+    client = cluster.startClient(ZONE_B, builder -> builder.setPlacementPolicy(policy));
+    writer = waitForValue(client.openWriter(log, 0));
+    writer.appendBatch(List.of(10, 20));
+    QuorumLogId segmentId = commitRecords(writer, 1).getFirst().getSegmentId();
+    oldPartition = segmentId.partition();
+    assertThat(oldPartition)
+        .isEqualTo(cluster.getState().getMetadataLogId(segmentId.name()).partition());
+  }
+
+  private void startZoneOutage() {
+    isolateZone(ZONE_C);
+    runMillis(10_000);
+  }
+
+  private void appendThroughSlowLinks(int recordBytes, long bytesPerSecond) {
+    startCluster(createLargeSettings(2).withPartitionCount(8));
+    writer = openWriter();
+    cluster.listNodes().forEach(node -> network.limitAppendIngress(node.getHost(), bytesPerSecond));
+    for (int count = 0; count < 4; count++) {
+      waitUntil(writer.appendRecord(recordBytes)::isAcknowledged);
+    }
+    cluster.listNodes().forEach(node -> network.limitAppendIngress(node.getHost(), 1L << 30));
+  }
+
+  private SimulatedNode getOldVoter(int zoneIndex) {
+    return cluster.getNode(
+        cluster.getState().getMembership(oldPartition).members().get(zoneIndex).nodeId());
+  }
+
+  private void disconnectVoter(int zoneIndex) {
+    Host clientHost = client.getProcess().getHost();
+    Host voterHost = getOldVoter(zoneIndex).getHost();
+    network.addPartition(
+        (source, destination) -> source.equals(clientHost) && destination.equals(voterHost));
+  }
+}
