@@ -34,7 +34,7 @@ final class QuorumProbe {
 
   /** Call it in each tick of the stall. */
   void handleTick(Frame stalledFrame) {
-    if (appendRoute.hasResponsiveQuorum()) {
+    if (appendRoute.hasResponsiveQuorum() || !callRoute.hasResponsiveQuorum()) {
       answeringZones = 0;
     } else {
       for (int zoneIndex = 0; zoneIndex < callRoute.getZoneCount(); zoneIndex++) {
