@@ -1,3 +1,5 @@
+Superseded by [moves-without-quorum](moves-without-quorum.md): KI-371 is fixed.
+
 # An idle log stays on a voter that its writer cannot reach
 
 Topic: client. Date: 2027-01-10. Result: KI-371 is wider than its entry said, and is open.

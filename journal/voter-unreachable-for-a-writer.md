@@ -1,3 +1,5 @@
+Superseded by [moves-without-quorum](moves-without-quorum.md): KI-371 is fixed.
+
 # A log cannot leave a voter that its commits need
 
 Topic: client. Date: 2027-01-10. Result: During a zone outage, a failed link between a writer and one voter stops the logs that have records in flight. KI-371 is open.
