@@ -63,7 +63,7 @@ final class SessionAccount {
 
   /** Makes the connection reserve each large frame before it allocates it. */
   void enableFrameReservations(FrameReservation.Listener listener) {
-    frameReservation = new FrameReservation(budget, scope, listener);
+    frameReservation = new FrameReservation(loop, budget, scope, listener);
     connection.setFrameBudget(frameReservation);
   }
 

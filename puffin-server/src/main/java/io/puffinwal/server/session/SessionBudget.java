@@ -28,6 +28,7 @@ public final class SessionBudget {
   private final SessionLimits limits;
   private final AsyncSemaphore bufferMemory;
   private final AsyncSemaphore frameMemory;
+  private final AsyncSemaphore priorityFrameMemory;
   private final Set<SessionAccount> accounts = new LinkedHashSet<>();
   private final Set<SessionAccount> bufferingAccounts = new LinkedHashSet<>();
   private final Map<String, Integer> connectionCountByClient = new HashMap<>();
@@ -43,11 +44,18 @@ public final class SessionBudget {
     bufferMemory = new AsyncSemaphore(loop, limits.bufferBytes() / 2);
     // One group gets half of a semaphore. Large frames thus hold at most 3/8, and reads continue.
     frameMemory = new AsyncSemaphore(loop, limits.bufferBytes() / 4 * 3);
+    // Its one group adds 1/16, or a single frame.
+    priorityFrameMemory = new AsyncSemaphore(loop, limits.bufferBytes() / 8);
   }
 
   /** Returns the semaphore that admits frames. Their buffers count in the buffer memory too. */
   AsyncSemaphore getFrameMemory() {
     return frameMemory;
+  }
+
+  /** Returns the semaphore that also admits the large frames of fast senders. */
+  AsyncSemaphore getPriorityFrameMemory() {
+    return priorityFrameMemory;
   }
 
   void addWaitingFrames(int frameCount) {

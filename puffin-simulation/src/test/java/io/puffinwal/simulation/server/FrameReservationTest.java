@@ -57,13 +57,54 @@ class FrameReservationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "KI-467: all frames above 256 KiB wait in one queue",
-      withExceptions = AssertionError.class)
   void admitsMediumFrameBesideSlowSendersOfLargeFrames() {
     startFrames(20, FRAME_BYTES);
 
     assertThat(startFrames(1, 300 << 10).getFirst().isReadEnabled()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-590: a connection's speed is unknown before its first large frame",
+      withExceptions = AssertionError.class)
+  void admitsFirstLargeFrameOfNewConnectionBesideSlowSenders() {
+    startFrames(20, FRAME_BYTES);
+    cluster.runFor(Duration.ofMillis(400));
+
+    assertThat(startFrames(1, FRAME_BYTES).getFirst().isReadEnabled()).isTrue();
+  }
+
+  @Test
+  void admitsLargeFrameBesideSlowSendersOnlyIfItsSenderWasFast() {
+    List<RawClient> senders = startFrames(2, FRAME_BYTES);
+    RawClient fastSender = senders.getFirst();
+    RawClient slowSender = senders.getLast();
+    fastSender.finishFrame();
+    cluster.runFor(Duration.ofSeconds(1));
+    slowSender.finishFrame();
+    startFrames(20, FRAME_BYTES);
+
+    slowSender.startFrame(300 << 10, 16 << 10);
+    fastSender.startFrame(FRAME_BYTES, 16 << 10);
+
+    assertThat(slowSender.isReadEnabled()).isFalse();
+    assertThat(fastSender.isReadEnabled()).isTrue();
+  }
+
+  @Test
+  void completesPriorityFramesWithinTheLimitWhileSlowSendersHoldTheirReservations() {
+    List<RawClient> slowSenders = startFrames(20, FRAME_BYTES);
+    List<RawClient> senders = startFrames(12, 1 << 20);
+
+    for (int index = 0; index < senders.size(); index++) {
+      long readingCount = senders.stream().skip(index).filter(RawClient::isReadEnabled).count();
+      assertThat(readingCount << 20).isLessThanOrEqualTo(SessionLimits.EMBEDDED.bufferBytes() / 16);
+      assertThat(senders.get(index).isReadEnabled()).isTrue();
+      senders.get(index).finishFrame();
+      cluster.runFor(STEP_DURATION);
+    }
+
+    assertThat(slowSenders).noneMatch(RawClient::isClosed);
   }
 
   @Test
