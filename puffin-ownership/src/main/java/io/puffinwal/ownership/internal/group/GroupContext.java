@@ -10,7 +10,7 @@ import io.puffinwal.ownership.internal.io.TaskScope;
  */
 record GroupContext(
     PuffinClient client, GroupLogNames names, TaskScope scope, MemberInfo self, Catalog catalog) {
-  private static final int HEARTBEATS_PER_FAILURE_TIMEOUT = 5;
+  static final int HEARTBEATS_PER_FAILURE_TIMEOUT = 5;
 
   long getHeartbeatIntervalNanos() {
     return self.failureTimeoutNanos() / HEARTBEATS_PER_FAILURE_TIMEOUT;

@@ -82,7 +82,9 @@ final class SilenceDetector {
       // A grace period is elapsed time, of which a slow member's tick covers several intervals.
       long elapsedGraceNanos = Math.min(-silenceNanos, Math.min(tickGapNanos, timeoutNanos));
       silenceNanos += Math.max(context.getHeartbeatIntervalNanos(), elapsedGraceNanos);
-      if (silenceNanos >= Math.max(timeoutNanos / 3, nextQuerySilenceNanos)) {
+      // The first query may find a record that was in flight, and the measurement then restarts.
+      long missedHeartbeatNanos = timeoutNanos / GroupContext.HEARTBEATS_PER_FAILURE_TIMEOUT;
+      if (silenceNanos >= Math.max(missedHeartbeatNanos, nextQuerySilenceNanos)) {
         // Queries become rarer once no decision is imminent.
         nextQuerySilenceNanos = silenceNanos + Math.max(0, silenceNanos - 3 * timeoutNanos) / 2;
         queryRange();
