@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,11 +66,24 @@ final class LogWorker<S extends LogState> implements Worker {
 
   @Override
   public void catchUp() {
+    startCatchUp(readBytes -> listener.handleCaughtUp());
+  }
+
+  /** A member receives about four logs at a time, so the delay of the report limits its rate. */
+  @Override
+  public void catchUpAtLimitedRate() {
+    startCatchUp(
+        readBytes ->
+            scope.schedule(StandbyPacer.computeHoldNanos(readBytes), listener::handleCaughtUp));
+  }
+
+  private void startCatchUp(LongConsumer onCaughtUp) {
     finishStandbyTask();
     scope.execute(
         () -> {
           follower.setSuccessor(true);
-          follower.catchUp(listener::handleCaughtUp);
+          long initialBytes = follower.getReadBytes();
+          follower.catchUp(() -> onCaughtUp.accept(follower.getReadBytes() - initialBytes));
         });
   }
 

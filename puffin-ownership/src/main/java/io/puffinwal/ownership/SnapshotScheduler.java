@@ -153,8 +153,8 @@ final class SnapshotScheduler<S extends LogState> {
         throw thrown;
       }
       // Writing leaves the state intact, and every other member would fail in the same way.
-      handleFailure(
-          thrown,
+      reportSnapshotFailure(thrown);
+      scheduleRetry(
           thrown instanceof OutOfMemoryError ? OUT_OF_MEMORY_RETRY_DELAY_NANOS : RETRY_DELAY_NANOS);
       return;
     } finally {
@@ -168,16 +168,15 @@ final class SnapshotScheduler<S extends LogState> {
     scope.handleResult(
         host.saveSnapshot(writer.getName(), snapshot),
         isStored -> finishSave(endSequence, appliedBytes, isStored),
-        failure -> handleFailure(failure, RETRY_DELAY_NANOS));
+        this::handleSaveFailure);
   }
 
   private void finishSave(long endSequence, long appliedBytes, boolean isStored) {
     if (!isStored) {
-      handleFailure(
+      handleSaveFailure(
           new IllegalStateException(
               "The store has kept another snapshot, of a successor or of records that the log has lost: endSequence="
-                  + endSequence),
-          RETRY_DELAY_NANOS);
+                  + endSequence));
       return;
     }
     host.snapshotCount.increment();
@@ -189,10 +188,38 @@ final class SnapshotScheduler<S extends LogState> {
     allowNextSnapshot();
   }
 
-  private void handleFailure(Throwable cause, long retryDelayNanos) {
+  private void handleSaveFailure(Throwable cause) {
+    reportUnlessFenced(() -> reportSnapshotFailure(cause));
+    scheduleRetry(RETRY_DELAY_NANOS);
+  }
+
+  /**
+   * The calls of a paused process time out when it resumes, or meet its successor's snapshots. The
+   * successor then truncates the log, so nothing has failed.
+   */
+  private void reportUnlessFenced(Runnable report) {
+    scope.handleResult(
+        writer.verifyOwnership(),
+        verified -> report.run(),
+        failure -> {
+          if (!isOwnershipEnd(failure)) {
+            report.run();
+          }
+        });
+  }
+
+  /** The worker handles these failures. */
+  private static boolean isOwnershipEnd(Throwable cause) {
+    return cause instanceof FencedException || cause instanceof ClosedException;
+  }
+
+  private void reportSnapshotFailure(Throwable cause) {
     LOG.error(
         "Cannot save a snapshot, so the log is not truncated: log={}", writer.getName(), cause);
     host.failures.recordFailure(Operation.SNAPSHOT, writer.getName(), cause);
+  }
+
+  private void scheduleRetry(long retryDelayNanos) {
     stop();
     scope.schedule(retryDelayNanos, this::allowNextSnapshot);
   }
@@ -217,16 +244,18 @@ final class SnapshotScheduler<S extends LogState> {
   }
 
   private void handleTruncationFailure(long startSequence, Throwable cause) {
-    // The worker handles the end of the ownership.
-    if (cause instanceof FencedException || cause instanceof ClosedException) {
+    if (isOwnershipEnd(cause)) {
       return;
     }
-    LOG.error(
-        "Cannot truncate a log after its snapshot: log={} startSequence={}",
-        writer.getName(),
-        startSequence,
-        cause);
-    host.failures.recordFailure(Operation.TRUNCATION, writer.getName(), cause);
+    reportUnlessFenced(
+        () -> {
+          LOG.error(
+              "Cannot truncate a log after its snapshot: log={} startSequence={}",
+              writer.getName(),
+              startSequence,
+              cause);
+          host.failures.recordFailure(Operation.TRUNCATION, writer.getName(), cause);
+        });
     if (startSequence == trigger.getSavedEndSequence()) {
       scheduleTruncation(startSequence, RETRY_DELAY_NANOS);
     }

@@ -33,7 +33,11 @@ final class StandbyPacer {
 
   /** Completes {@code build} when its permit's share of the rate has covered {@code readBytes}. */
   void finishBuild(CompletableFuture<Boolean> build, long readBytes) {
-    long holdNanos = (long) (1e9 * readBytes * PERMIT_COUNT / BYTES_PER_SECOND);
-    loop.schedule(Math.min(holdNanos, MAX_HOLD_NANOS), () -> build.complete(true));
+    loop.schedule(computeHoldNanos(readBytes), () -> build.complete(true));
+  }
+
+  /** Returns the time in which one of four concurrent reads may transfer {@code readBytes}. */
+  static long computeHoldNanos(long readBytes) {
+    return Math.min((long) (1e9 * readBytes * PERMIT_COUNT / BYTES_PER_SECOND), MAX_HOLD_NANOS);
   }
 }

@@ -118,6 +118,39 @@ class GroupFailoverTest extends GroupScenario {
     heal.run();
   }
 
+  @RepeatedTest(1)
+  void rebalancingReadsAtALimitedRate() {
+    simulation.configuration =
+        builder -> builder.setSnapshotIntervalBytes(64 << 20).setStandbysEnabled(false);
+    simulation.startGroup(1, LOG_NAMES);
+    appendTwoMegabytesPerLog();
+
+    SimulatedMember joiner = simulation.startMember("joiner", 1, LOG_NAMES);
+    simulation.waitUntil(() -> joiner.appliedBytes > 0);
+
+    // It receives twelve logs of 2 MB, four at a time.
+    assertThat(simulation.measureUntil(() -> joiner.listServedLogs().size() == 12))
+        .isBetween(Duration.ofMillis(1400), Duration.ofSeconds(3));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void snapshotsThatAPauseHasInterruptedAreNoFailures() {
+    simulation.startGroup(3, LOG_NAMES);
+    SimulatedMember victim = getOrdinaryMember();
+    boolean[] isSaving = {false};
+    victim.onCallback =
+        (callback, _) -> isSaving[0] |= callback == CheckedState.StateMethod.WRITE_SNAPSHOT;
+    simulation.waitUntil(() -> isSaving[0]);
+    simulation.runMillis(2);
+
+    victim.process.pause();
+    simulation.runMillis(20_000);
+    victim.process.resume();
+    simulation.runMillis(15_000);
+
+    assertThat(victim.getGroup().listRecentFailures()).isEmpty();
+  }
+
   private void appendTwoMegabytesPerLog() {
     simulation.workload.stop();
     simulation.workload.payloadBytes = 100_000;

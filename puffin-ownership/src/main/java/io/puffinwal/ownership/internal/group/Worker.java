@@ -46,6 +46,11 @@ public interface Worker {
   /** Prepares to take over at once. */
   void catchUp();
 
+  /** Like {@link #catchUp}, for a move that only balances the load, and so may take longer. */
+  default void catchUpAtLimitedRate() {
+    catchUp();
+  }
+
   /** Continues as a standby after {@link #catchUp}, because the move was cancelled. */
   default void cancelCatchUp() {}
 

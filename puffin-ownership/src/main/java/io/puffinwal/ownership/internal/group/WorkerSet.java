@@ -247,7 +247,7 @@ final class WorkerSet {
       } else if (isAssigned) {
         reconcileOwner(assignment);
       } else {
-        reconcileFollower(isSuccessor);
+        reconcileFollower(assignment, isSuccessor);
       }
       boolean isUnsettled =
           isSuccessor || (isAssigned && (phase != Phase.SERVING || assignment.isReleasing()));
@@ -276,7 +276,7 @@ final class WorkerSet {
       }
     }
 
-    private void reconcileFollower(boolean isSuccessor) {
+    private void reconcileFollower(Assignment assignment, boolean isSuccessor) {
       if (phase.isOwning()) {
         closeWorker(Phase.IDLE);
       }
@@ -285,7 +285,12 @@ final class WorkerSet {
       }
       if (isSuccessor && phase != Phase.CATCHING_UP && phase != Phase.CAUGHT_UP) {
         setPhase(Phase.CATCHING_UP);
-        getWorker().catchUp();
+        MemberInfo owner = table.findMember(assignment.ownerId());
+        if (owner == null || owner.isLeaving()) {
+          getWorker().catchUp();
+        } else {
+          getWorker().catchUpAtLimitedRate();
+        }
       } else if (!isSuccessor) {
         if (worker == null) {
           getWorker().startStandby();
