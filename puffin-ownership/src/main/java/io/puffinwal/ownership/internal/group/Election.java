@@ -165,6 +165,10 @@ final class Election {
           handleLoss(cause);
         },
         failure -> {});
+    if (tableFollower.getFollower().getNextSequence() == newWriter.getSettledEndSequence()) {
+      startCoordinator(newWriter);
+      return;
+    }
     tableFollower
         .getFollower()
         .queryRange(

@@ -117,7 +117,10 @@ final class SilenceDetector {
     follower.queryRange(
         result -> {
           isQuerying = false;
-          observeRecords();
+          if (observeRecords() && lastTickNanos - startNanos <= 0) {
+            // As for a record from the tail, the silence starts at the next tick.
+            resetSilence(context.getHeartbeatIntervalNanos());
+          }
           long durationNanos = context.scope().getNanoTime() - startNanos;
           if (durationNanos > outageNanos) {
             // The log was unavailable, so its writer could not append either.
