@@ -307,8 +307,10 @@ final class BackupSimulation {
   }
 
   private void checkRandomRestore() throws IOException {
+    List<ShardReader> shards = openShards();
     TimeRange range =
-        TimeRange.readRange(openShards().stream().map(ShardReader::reopenBeforeGap).toList());
+        TimeRange.readRange(
+            hasLostObjects ? shards.stream().map(ShardReader::reopenBeforeGap).toList() : shards);
     if (!range.isEmpty()) {
       long earliestMillis = Math.max(range.earliestMillis(), range.watermarkMillis() - 30_000);
       checkRestore(

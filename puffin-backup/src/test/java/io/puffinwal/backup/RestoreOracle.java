@@ -13,7 +13,6 @@ import io.puffinwal.restore.SourceConsumer;
 import io.puffinwal.restore.SourceLog;
 import io.puffinwal.restore.SourceRecord;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 
 /** Compares a restore point with the true history of a {@link ModelCluster}. */
@@ -132,22 +131,25 @@ final class RestoreOracle {
         || restored.isDeleted()) {
       return;
     }
-    List<SourceConsumer> consumers =
-        point.listConsumers().stream()
-            .filter(consumer -> !consumer.name().startsWith("job-"))
-            .toList();
-    assertThat(consumers).hasSize(1);
-    SourceConsumer consumer = consumers.getFirst();
+    assertThat(point.listConsumers())
+        .extracting(SourceConsumer::name)
+        .filteredOn(name -> !(cluster.hasJobConsumers && name.startsWith("job-")))
+        .containsExactly(ModelCluster.CONSUMER_NAME);
     // The backup lacks a record that was truncated before it started and has been released since.
-    long maxCursor =
+    long maxFirstSequence =
         Math.max(
             Math.max(log.getApplicationCursor(timeMillis), log.truncationAtBackupStart),
             log.getTruncationPoint(cluster.consumerRegistrationMillis));
-    if (startsAtCreation(log, restored, restored.firstSequence())) {
-      maxCursor = Math.max(maxCursor, restored.firstSequence());
+    long maxCursor =
+        startsAtCreation(log, restored, restored.firstSequence())
+            ? Math.max(maxFirstSequence, restored.firstSequence())
+            : maxFirstSequence;
+    for (SourceConsumer consumer : point.listConsumers()) {
+      // A job has committed nothing, so it must receive every record that was not truncated.
+      boolean isJob = !consumer.name().equals(ModelCluster.CONSUMER_NAME);
+      assertThat(consumer.cursorsByLogName().get(log.name))
+          .as("cursor of consumer=%s in log=%s at time=%d", consumer.name(), log.name, timeMillis)
+          .isBetween(restored.firstSequence(), isJob ? restored.truncationPoint() : maxCursor);
     }
-    assertThat(consumer.cursorsByLogName().get(log.name))
-        .as("cursor in log=%s at time=%d", log.name, timeMillis)
-        .isBetween(restored.firstSequence(), maxCursor);
   }
 }

@@ -8,7 +8,6 @@ import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.RandomSource;
-import io.puffinwal.simulation.runtime.Violation;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
@@ -97,14 +96,18 @@ class FullVolumeJoinScenarioTest extends Scenario {
   @ExtendWith(FirstSeedResolver.class)
   @ExpectedToFail(
       value = "KI-460: no node that can restore the quorum has space for the tails",
-      withExceptions = Violation.class)
+      withExceptions = AssertionError.class)
   void writersTruncateTheirLogsAfterBothFullVotersHaveRestarted() {
     createTailsInZoneA();
 
     restartNodes(List.of(getVoter(ZONE_B), getVoter(ZONE_C)));
     waitUntil(() -> cluster.getState().getMembership(0).countVoters() == 2);
 
-    writers.forEach(writer -> waitForValue(writer.truncateLog(writer.getCommittedEndSequence())));
+    for (SimulatedWriter writer : writers) {
+      Operation<Long> truncation = writer.truncateLog(writer.getCommittedEndSequence());
+      waitUntil(truncation::isDone);
+      assertThat(truncation.isSuccessful()).as("%s", truncation).isTrue();
+    }
     waitUntil(() -> writers.stream().allMatch(writer -> writer.getPendingCount() == 0));
   }
 
