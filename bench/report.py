@@ -10,6 +10,7 @@ from typing import Any
 from local_cluster import PUFFIN
 
 Result = dict[str, Any]
+MAX_MESSAGE_COUNT = 8
 LATENCY_FIELDS = {
     "latencyMs": "append",
     "bulkLatencyMs": "bulk",
@@ -85,7 +86,7 @@ def format_result(result: Result) -> str:
             f"allReady={format_number(failover['readyMs']['max'])}" for failover in group["failovers"]
         ]
     p99_values = [format_number(second["latencyMs"]["p99"]) for second in result["seconds"]]
-    lines = [message[:200] for message in (result["violations"] + result["failures"])[:2]]
+    lines = [message[:400] for message in (result["violations"] + result["failures"])[:MAX_MESSAGE_COUNT]]
     lines.append("p99: " + " ".join(p99_values))
     lines.append(
         "slowest: "
