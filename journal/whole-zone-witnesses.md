@@ -83,7 +83,11 @@ The fault model now states it, and the model excludes only that case. Evidence f
 | Simulated time from a power loss until all 16 partitions have a quorum, median of 15 seeds | With 6 nodes, 123 ms against 118 before. With 18 nodes, 141 ms against 140 |
 | The first start of 90 simulated nodes with 256 partitions, until all have started | 35 to 115 writes and 135 to 375 ms in seven seeds, against 129 to 218 writes and 350 to 675 ms in three seeds before |
 
-In the last row, early joins no longer compete with the starts. More starts therefore win a write of their own, 34 to 44 instead of 22 to 27. `BatchedTransitionsTest` allowed fewer than 30. It now allows fewer than 60 of the 90, and also bounds the sum of all writes, which 0.4.0 exceeds.
+In the last row, 34 to 44 writes contained starts, instead of 22 to 27, and `BatchedTransitionsTest` allows fewer than 30. Its limit was raised at first, on the guess that the starts merely won more often without the early joins.
+A trace showed another cause: the earliest started node refuses requests until it has claimed its mark, and one refusal made 61 nodes write their own starts. A node now asks the next started node instead.
+Retrying the same one did not help, because its channel backs off. The test's seed needs 13 writes instead of 36, and the limit of 30 is back.
+Faster starts exposed a second defect: `ColdStartTest` had two controllers in 5 of 8 seeds, against 2 of 8 before. The controller's extended timeout ended while it was still writing the joins.
+It now lasts until the state has stopped changing. One of those 8 seeds still has two controllers, which was not traced.
 
 Five tests built their forks with exactly the join that now waits. Three of `RivalForkTest` now give up the stopped nodes during that join, and one each of `RebuildOrderTest` and `RestoredStampScenarioTest` uses `trust-disks`. Their assertions are unchanged.
 

@@ -38,7 +38,10 @@ final class Controller {
   /** The number of nodes whose TLS handshakes a cold JVM is assumed to complete in one tick. */
   private static final int CONNECTED_NODES_PER_TICK = 5;
 
-  /** The heartbeats after an election or a batch of starts that have an extended timeout. */
+  /**
+   * After an election or a batch of starts, the timeout is extended until this many heartbeats have
+   * passed without a change of the state.
+   */
   private static final int SETTLING_HEARTBEAT_COUNT = 20;
 
   /** A controller loses its observations at each start, so it keeps the role for only so many. */
@@ -141,10 +144,12 @@ final class Controller {
       controllerRestartCount++;
     }
 
-    if (state.nodes().values().stream()
+    long startCount =
+        state.nodes().values().stream()
             .filter(node -> node.incarnation() > lastState.version())
-            .count()
-        > 1) {
+            .count();
+    // The joins that follow a batch of starts load the controller as much as those starts.
+    if (startCount > 1 || heartbeatCount < steadyHeartbeatCount) {
       steadyHeartbeatCount = heartbeatCount + SETTLING_HEARTBEAT_COUNT;
     }
     if (detector != null) {

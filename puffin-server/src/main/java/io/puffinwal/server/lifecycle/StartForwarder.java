@@ -67,6 +67,7 @@ final class StartForwarder {
             ? Optional.of(state.controllerNodeId())
             : state.nodes().values().stream()
                 .filter(node -> node.incarnation() > conflictVersion)
+                .filter(node -> !hasFailed(node.id()))
                 .min(Comparator.comparingLong(NodeInfo::incarnation))
                 .map(NodeInfo::id);
     if (remainingRequestCount == 0 || recorderId.isEmpty()) {
@@ -82,8 +83,7 @@ final class StartForwarder {
         response -> {
           boolean wasSlow =
               loop.getNanoTime() - startNanos >= NodePool.PEER_REQUEST_TIMEOUT.toNanos();
-          remainingRequestCount =
-              wasSlow || channel.getLastFailure() != null ? 0 : remainingRequestCount - 1;
+          remainingRequestCount = wasSlow ? 0 : remainingRequestCount - 1;
           callback.accept(findStartedState(start.nodeId(), base, response));
         });
     EventLoop.Timer timer =
@@ -91,6 +91,11 @@ final class StartForwarder {
             RECORDER_CHECK_INTERVAL, () -> abandonIfRecorderIsDown(channel, request, callback));
     request.openChild(timer::cancel);
     return true;
+  }
+
+  /** A node refuses requests until it has claimed its mark, and its channel then backs off. */
+  private boolean hasFailed(String nodeId) {
+    return pool.getChannel(nodeId, TrafficClass.CONTROL).getLastFailure() != null;
   }
 
   /**

@@ -37,7 +37,7 @@ class BatchedTransitionsTest {
     // An incarnation is the number of all writes up to that start, including those of joins.
     int nodeCount = cluster.getState().nodes().size();
     assertThat(cluster.getState().nodes().values().stream().map(NodeInfo::incarnation).distinct())
-        .hasSizeLessThan(nodeCount / 2)
+        .hasSizeLessThan(NODES_PER_ZONE)
         .allMatch(incarnation -> incarnation < nodeCount);
   }
 
