@@ -29,7 +29,7 @@ final class PushCoalescer {
   private static final int FLUSH_BYTES = 64 << 10;
 
   /** Above this size, a connection's oldest pushes are sent before their deadline. */
-  private static final int MAX_SESSION_BYTES = 4 * FLUSH_BYTES;
+  private static final int MAX_SESSION_BYTES = 1 << 20;
 
   /** Separates the flushes of pushes that have the same deadline. */
   private static final long MIN_FLUSH_INTERVAL_NANOS = 1_000_000;
@@ -93,6 +93,15 @@ final class PushCoalescer {
       return new PushBuffer(this, requestId);
     }
 
+    /** Reserves {@code byteCount}. A shortage shortens the delay, and keeps the writes large. */
+    private boolean tryMakeSpace(int byteCount) {
+      if (sessionBytes + byteCount <= MAX_SESSION_BYTES && tryReserveBytes(byteCount)) {
+        return true;
+      }
+      flushOldestBuffers();
+      return tryReserveBytes(byteCount);
+    }
+
     private void flushOldestBuffers() {
       int remainingBytes = Math.max(0, sessionBytes - FLUSH_BYTES);
       while (sessionBytes > remainingBytes) {
@@ -143,7 +152,7 @@ final class PushCoalescer {
      */
     boolean tryAddRecords(RecordBatch records) {
       int byteCount = PART_OVERHEAD_BYTES + records.getSizeBytes();
-      if (byteCount >= FLUSH_BYTES || !tryReserveBytes(byteCount)) {
+      if (byteCount >= FLUSH_BYTES || !queue.tryMakeSpace(byteCount)) {
         return false;
       }
       if (chargedBytes == 0) {
@@ -159,8 +168,6 @@ final class PushCoalescer {
       queue.sessionBytes += byteCount;
       if (chargedBytes >= FLUSH_BYTES) {
         flushRecords();
-      } else if (queue.sessionBytes > MAX_SESSION_BYTES) {
-        queue.flushOldestBuffers();
       }
       return true;
     }

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PushCoalescerTest {
   private static final QuorumLogId ID = new QuorumLogId(LogName.of("log"), 0, 1, 0);
@@ -30,7 +32,7 @@ class PushCoalescerTest {
 
   private final ManualLoop loop = new ManualLoop(new Random(1));
   private final AsyncSemaphore memory = new AsyncSemaphore(loop, MEMORY_BYTES);
-  private final PushCoalescer coalescer = new PushCoalescer(loop, memory);
+  private PushCoalescer coalescer = new PushCoalescer(loop, memory);
   private final List<Push> pushes = new ArrayList<>();
   private final SessionQueue queue = createQueue();
   private Runnable onPush = () -> {};
@@ -54,18 +56,21 @@ class PushCoalescerTest {
     assertThat(memory.getUsedWeight()).isZero();
   }
 
-  @Test
-  void boundsEachFlushAndTheBufferedBytesOfASession() {
+  @ParameterizedTest
+  @CsvSource({"67108864, 1024", "1048576, 256"})
+  void boundsEachFlushAndTheBufferedBytesOfASession(int memoryBytes, int maxBufferedCount) {
+    coalescer = new PushCoalescer(loop, new AsyncSemaphore(loop, memoryBytes));
+    SessionQueue busyQueue = createQueue();
     List<PushBuffer> buffers = new ArrayList<>();
-    for (int requestId = 0; requestId < 40; requestId++) {
-      buffers.add(queue.createBuffer(requestId));
+    for (int requestId = 0; requestId < 400; requestId++) {
+      buffers.add(busyQueue.createBuffer(requestId));
     }
     for (int index = 0; index < 4000; index++) {
-      addRecord(buffers.get(index % 40), index / 40, 1000);
-      assertThat(index + 1 - countPushedRecords()).isLessThan(256);
+      addRecord(buffers.get(index % 400), index / 400, 1000);
+      assertThat(index + 1 - countPushedRecords()).isLessThan(maxBufferedCount);
       loop.runFor(Duration.ofNanos(100_000));
     }
-    loop.runFor(DELAY);
+    loop.runFor(DELAY.multipliedBy(2));
 
     assertThat(countPushedRecords()).isEqualTo(4000);
     assertThat(pushes).allMatch(push -> push.records().isIntact(ID));
