@@ -32,7 +32,9 @@ A voter that is silent for everybody gains nothing from it: in the table below, 
   starts its roll at its next append, before it sends. Hot logs therefore move first. A log whose roll is refused sends as before.
 - **Unreachable quorum.** The oldest frame has stalled, the append connections have no responsive quorum, and a quorum has answered `QuorumProbe` within 200 ms for four ticks. A log with records in flight is suspended and recovers. Any other log rolls.
   The destination is the placement's, or else the partition that an open would choose. That covers hash placement, idle logs and new logs. Without a destination, nothing is suspended.
-- A frame on a slow link also silences its connection, and a recovery would send it again without end. `StallTimeout` therefore waits 3 s, which exceeds the nodes' [notice interval](large-frames-on-slow-links.md), for a frame above 256 KiB and for a second incident within 30 s.
+- A frame on a slow link also silences its connection, and a recovery would send it again without end. `StallTimeout` therefore waits 3 s, which exceeds the nodes' [notice interval](large-frames-on-slow-links.md), unless a frame of half the size has committed within 150 ms since its last expiry.
+  A first version allowed one short timeout in 30 s. That kept moving logs on a slow link, and delayed a second escape on a fast one.
+- A stalled stream drops the frames that hold only truncations of logs that have left. On real processes, one such frame kept its stream stalled and probing for the rest of the fault.
 - A writer that holds its appends for the cluster's time (R28) sends no frame, so its query uses the forwarded calls if the append connections have no quorum.
 
 ## Safety

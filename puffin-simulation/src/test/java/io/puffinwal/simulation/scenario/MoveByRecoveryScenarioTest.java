@@ -24,6 +24,9 @@ import org.junit.jupiter.api.RepeatedTest;
 class MoveByRecoveryScenarioTest extends Scenario {
   private static final Duration MAX_STALL = Duration.ofSeconds(1);
 
+  /** A slow link needs one second for it. */
+  private static final int LARGE_RECORD_BYTES = 100_000;
+
   private SimulatedClient client;
   private SimulatedWriter writer;
   private int oldPartition;
@@ -70,6 +73,10 @@ class MoveByRecoveryScenarioTest extends Scenario {
 
     assertThat(stall).isLessThan(MAX_STALL);
     assertThat(waitForValue(startClient().getRange(log)).startSequenceInclusive()).isEqualTo(2);
+    runMillis(1000);
+    HeldMessages probes = recordMessages(matchSender(client).and(matchType(MessageType.GET_TIME)));
+    runMillis(2000);
+    assertThat(probes.getCount()).as("probes of the stream that the log has left").isZero();
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -149,18 +156,18 @@ class MoveByRecoveryScenarioTest extends Scenario {
   }
 
   @RepeatedTest(2)
-  void largeRecordsOnSlowLinksCauseNoRecovery() {
-    appendThroughSlowLinks(/* recordBytes= */ 300_000, /* bytesPerSecond= */ 200_000);
+  void recordsOnSlowLinksCauseNoRecovery() {
+    appendThroughSlowLinks(/* earlierRecordBytes= */ 100);
 
     assertThat(countPath(RarePath.END_RESERVED_BY_CLIENT)).isZero();
   }
 
-  /** The records take less than 30 s, and one reservation reaches three voters. */
+  /** One reservation reaches three voters. */
   @RepeatedTest(2)
-  void smallRecordsOnSlowLinksCauseAtMostOneRecovery() {
-    appendThroughSlowLinks(/* recordBytes= */ 30_000, /* bytesPerSecond= */ 20_000);
+  void linksThatBecomeSlowCauseOneRecovery() {
+    appendThroughSlowLinks(/* earlierRecordBytes= */ LARGE_RECORD_BYTES);
 
-    assertThat(countPath(RarePath.END_RESERVED_BY_CLIENT)).isLessThanOrEqualTo(3);
+    assertThat(countPath(RarePath.END_RESERVED_BY_CLIENT)).isEqualTo(3);
   }
 
   private void assertMoveContinuesTheLog(PlacementPolicy policy) {
@@ -200,12 +207,15 @@ class MoveByRecoveryScenarioTest extends Scenario {
     runMillis(10_000);
   }
 
-  private void appendThroughSlowLinks(int recordBytes, long bytesPerSecond) {
+  private void appendThroughSlowLinks(int earlierRecordBytes) {
     startCluster(createLargeSettings(2).withPartitionCount(8));
     writer = openWriter();
-    cluster.listNodes().forEach(node -> network.limitAppendIngress(node.getHost(), bytesPerSecond));
+    waitUntil(writer.appendRecord(earlierRecordBytes)::isAcknowledged);
+    cluster
+        .listNodes()
+        .forEach(node -> network.limitAppendIngress(node.getHost(), LARGE_RECORD_BYTES));
     for (int count = 0; count < 4; count++) {
-      waitUntil(writer.appendRecord(recordBytes)::isAcknowledged);
+      waitUntil(writer.appendRecord(LARGE_RECORD_BYTES)::isAcknowledged);
     }
     cluster.listNodes().forEach(node -> network.limitAppendIngress(node.getHost(), 1L << 30));
   }

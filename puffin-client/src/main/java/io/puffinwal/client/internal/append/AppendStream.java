@@ -240,6 +240,7 @@ final class AppendStream {
   boolean handleTick() {
     // A voter that has fallen silent is no longer awaited.
     settleOldestFrames();
+    removeAbandonedFrames();
     if ((agreeingZones & ~votingZones) != 0) {
       cluster.suspectStaleState();
     }
@@ -273,6 +274,23 @@ final class AppendStream {
     // A record may have been added just before the builder's frames were withdrawn.
     sendFrames();
     return window.findFirstFrame() == null;
+  }
+
+  /** A truncation whose log has moved would keep the stream stalled while it has no quorum. */
+  private void removeAbandonedFrames() {
+    if (findStalledFrame() == null) {
+      return;
+    }
+    for (Frame frame = window.findFirstFrame();
+        frame != null && isAbandoned(frame);
+        frame = window.findFirstFrame()) {
+      window.removeFrame(frame, /* isCommitted= */ false);
+    }
+  }
+
+  private boolean isAbandoned(Frame frame) {
+    return !frame.hasPendingRecords()
+        && frame.getTruncations().stream().allMatch(each -> slots.findHandler(each.slot()) == null);
   }
 
   /** Below feature level 6, no call is forwarded. */
@@ -377,7 +395,10 @@ final class AppendStream {
     long receivedNanos = cluster.getLoop().getNanoTime();
     boolean isSample = !frame.isMeasured && ack != null && frame.refusingZones == 0;
     boolean isLeaving = isLeaving();
-    lastRoundTripNanos = isSample ? receivedNanos - frame.sentNanos : lastRoundTripNanos;
+    if (isSample) {
+      lastRoundTripNanos = receivedNanos - frame.sentNanos;
+      context.stallTimeout().recordCommit(frame.getSizeBytes(), lastRoundTripNanos);
+    }
     if (isSample && route.getTrafficClass() == TrafficClass.APPEND) {
       DelayEstimator delays = context.delays();
       delays.recordRoundTrip(lastRoundTripNanos, receivedNanos);

@@ -13,13 +13,15 @@ import java.time.Duration;
  * down for every caller. Not thread-safe.
  */
 final class QuorumProbe {
-  private static final Duration TIMEOUT = Duration.ofMillis(200);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(200);
 
-  private final AppendContext context;
+  private final StallTimeout timeout;
   private final Route appendRoute;
   private final VoterRoute<CallChannel> callRoute;
 
-  /** The mask of the zones whose voter has answered its last probe within {@link #TIMEOUT}. */
+  /**
+   * The mask of the zones whose voter has answered its last probe within {@link #REQUEST_TIMEOUT}.
+   */
   private int answeringZones;
 
   private int pendingZones;
@@ -27,7 +29,7 @@ final class QuorumProbe {
   private boolean isReachableOnlyByCalls;
 
   QuorumProbe(AppendContext context, Route appendRoute) {
-    this.context = context;
+    timeout = context.stallTimeout();
     this.appendRoute = appendRoute;
     callRoute = context.cluster().getCallRoute(appendRoute.getPartition());
   }
@@ -43,9 +45,9 @@ final class QuorumProbe {
     }
     quorumTickCount = callRoute.isQuorum(answeringZones) ? quorumTickCount + 1 : 0;
     isReachableOnlyByCalls =
-        context
-            .stallTimeout()
-            .checkExpiry(quorumTickCount, stalledFrame.getSizeBytes(), context.cluster().getTick());
+        quorumTickCount > 0
+            && (isReachableOnlyByCalls
+                || timeout.checkExpiry(quorumTickCount, stalledFrame.getSizeBytes()));
   }
 
   boolean isReachableOnlyByCalls() {
@@ -61,7 +63,7 @@ final class QuorumProbe {
       pendingZones |= zoneBit;
       channel.request(
           new GetTime(),
-          TIMEOUT,
+          REQUEST_TIMEOUT,
           response -> {
             pendingZones &= ~zoneBit;
             answeringZones =

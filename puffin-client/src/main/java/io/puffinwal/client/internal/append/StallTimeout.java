@@ -2,8 +2,9 @@ package io.puffinwal.client.internal.append;
 
 /**
  * Decides for one event loop when silent append connections count as failed. A connection is also
- * silent while a frame crosses a slow link. A move would send that frame again, so the short
- * timeout applies only to small frames, and to one incident in 30 s. Not thread-safe.
+ * silent while a frame crosses a slow link, and a move would only send that frame again. The short
+ * timeout therefore applies only if a frame of a similar size has committed quickly since the last
+ * expiry. Not thread-safe.
  */
 final class StallTimeout {
   /** The append connections of a voter that was only paused recover within this time. */
@@ -12,26 +13,28 @@ final class StallTimeout {
   /** A node that keeps receiving an incomplete frame sends a notice every 2 s. */
   private static final int LONG_TICKS = 60;
 
-  private static final int MAX_SMALL_FRAME_BYTES = 256 << 10;
+  /** A frame of twice the size then commits before the short timeout can expire. */
+  private static final long FAST_COMMIT_NANOS = 150_000_000;
 
-  /** The streams that share a failed voter stall within this time. */
-  private static final int INCIDENT_TICKS = 10;
+  private static final int MIN_FAST_FRAME_BYTES = 2048;
 
-  private static final int INCIDENT_INTERVAL_TICKS = 600;
+  private int maxFastFrameBytes = MIN_FAST_FRAME_BYTES;
 
-  private long incidentStartTick = -INCIDENT_INTERVAL_TICKS;
+  void recordCommit(int frameBytes, long roundTripNanos) {
+    if (frameBytes > maxFastFrameBytes && roundTripNanos < FAST_COMMIT_NANOS) {
+      maxFastFrameBytes = frameBytes;
+    }
+  }
 
   /**
-   * Returns true if {@code silentTickCount} exceeds the timeout of a frame of {@code frameBytes}.
-   * That may start an incident.
+   * Returns true if {@code silentTickCount} has reached the timeout of a frame of {@code
+   * frameBytes}. That discards the recorded commits, because the links may have become slow.
    */
-  boolean checkExpiry(int silentTickCount, int frameBytes, long tick) {
-    if (silentTickCount < SHORT_TICKS || frameBytes > MAX_SMALL_FRAME_BYTES) {
-      return silentTickCount >= LONG_TICKS;
+  boolean checkExpiry(int silentTickCount, int frameBytes) {
+    if (silentTickCount < (frameBytes <= 2 * maxFastFrameBytes ? SHORT_TICKS : LONG_TICKS)) {
+      return false;
     }
-    if (tick - incidentStartTick >= INCIDENT_INTERVAL_TICKS) {
-      incidentStartTick = tick;
-    }
-    return tick - incidentStartTick < INCIDENT_TICKS || silentTickCount >= LONG_TICKS;
+    maxFastFrameBytes = MIN_FAST_FRAME_BYTES;
+    return true;
   }
 }
