@@ -18,8 +18,8 @@ final class SilenceDetector {
    */
   private static final int RECONNECTED_TICK_COUNT = 5;
 
-  /** A query takes up to this many round trips, whereas a heartbeat takes one. */
-  private static final int QUERY_ROUND_TRIP_COUNT = 4;
+  /** A query takes up to four round trips and its retry delays, whereas a heartbeat takes one. */
+  private static final int QUERY_ROUND_TRIP_COUNT = 5;
 
   private final GroupContext context;
   private final MessageFollower follower;
