@@ -20,7 +20,7 @@ final class CallbackQueue {
   private final Queue<Runnable> callbacks = new ConcurrentLinkedQueue<>();
   private final Runnable batchRunner = this::runBatches;
 
-  /** Includes the running callback. The thread that raises it from 0 submits the next batch. */
+  /** Includes the running batch. The thread that raises it from 0 submits the next batch. */
   private final AtomicInteger callbackCount = new AtomicInteger();
 
   /** Can be 2 while one batch ends and the next starts on another thread. */
@@ -126,8 +126,9 @@ final class CallbackQueue {
       notifyThreadListener();
       for (int batchCount = remainingCount; batchCount > 0; batchCount--) {
         ApplicationCalls.runQueuedCallback(callbacks.remove());
-        remainingCount = callbackCount.decrementAndGet();
       }
+      // One update per batch, because the I/O thread writes the same counter for each callback.
+      remainingCount = callbackCount.addAndGet(-remainingCount);
       runningBatchCount.decrementAndGet();
     } while (remainingCount > 0 && (threadHoldCount.get() > 0 || !executor.trySubmit(batchRunner)));
   }

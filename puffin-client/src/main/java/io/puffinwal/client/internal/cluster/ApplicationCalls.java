@@ -38,9 +38,8 @@ public final class ApplicationCalls {
       try {
         callback.run();
       } finally {
-        if (!wasInCallback) {
-          IS_IN_QUEUED_CALLBACK.remove();
-        }
+        // After a removal, each callback would allocate a new entry of the thread's map.
+        IS_IN_QUEUED_CALLBACK.set(wasInCallback);
       }
     } catch (Throwable thrown) {
       logThrowable("Callback threw an exception: thread={}", Thread.currentThread(), thrown);

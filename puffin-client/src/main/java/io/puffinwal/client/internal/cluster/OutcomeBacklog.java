@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.cluster;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -33,7 +34,7 @@ public final class OutcomeBacklog {
   private final AtomicInteger outcomeCount = new AtomicInteger();
 
   /** The oldest outcome has waited at least since then. Written before {@link #outcomeCount}. */
-  private volatile long waitStartNanos;
+  private final AtomicLong waitStartNanos = new AtomicLong();
 
   private volatile long maxWaitNanos;
   private volatile long maxWaitEndNanos;
@@ -51,7 +52,7 @@ public final class OutcomeBacklog {
   public long addOutcome() {
     long nowNanos = nanoClock.getAsLong();
     if (outcomeCount.get() == 0) {
-      waitStartNanos = nowNanos;
+      waitStartNanos.setRelease(nowNanos);
     }
     if (outcomeCount.incrementAndGet() % OUTCOMES_PER_BLOCK == 0) {
       memory.chargeBlock();
@@ -66,7 +67,7 @@ public final class OutcomeBacklog {
       maxWaitNanos = nowNanos - addNanos;
       maxWaitEndNanos = nowNanos;
     }
-    waitStartNanos = nowNanos;
+    waitStartNanos.setRelease(nowNanos);
     if (outcomeCount.getAndDecrement() % OUTCOMES_PER_BLOCK == 0) {
       memory.releaseBlock();
     }
@@ -80,7 +81,8 @@ public final class OutcomeBacklog {
   public long getWaitNanos() {
     long nowNanos = nanoClock.getAsLong();
     return Math.max(
-        outcomeCount.get() > 0 ? nowNanos - waitStartNanos : 0, getRecentMaxWaitNanos(nowNanos));
+        outcomeCount.get() > 0 ? nowNanos - waitStartNanos.get() : 0,
+        getRecentMaxWaitNanos(nowNanos));
   }
 
   private long getRecentMaxWaitNanos(long nowNanos) {
