@@ -35,8 +35,9 @@ import java.util.Set;
 
 /**
  * Copies the records that this node's voters lack, fewest copies first. Reads of many replicas are
- * in flight together, so that a source can merge their disk requests; a {@link RepairWriter} sets
- * the pace. Each step takes constant time, however many replicas are incomplete.
+ * in flight together, so that a source can merge their disk requests; a {@link RepairWriter} and a
+ * {@link RepairWindow} set the pace. Each step takes constant time, however many replicas are
+ * incomplete.
  */
 final class Backfiller {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -46,6 +47,7 @@ final class Backfiller {
   private final RepairSettings settings;
   private final List<PartitionSynchronizer> synchronizers;
   private final RepairWriter writer;
+  private final RepairWindow networkWindow;
   private final AsyncSemaphore memory;
   private final AsyncSemaphore.Requester window;
   private final RequestScope scope = new RequestScope();
@@ -85,6 +87,7 @@ final class Backfiller {
     // that exceed their estimates.
     memory = new AsyncSemaphore(context.loop(), 2L * Read.WINDOW_BYTES);
     window = memory.createRequester();
+    networkWindow = new RepairWindow(context);
   }
 
   long getRepairedBytes() {
@@ -129,6 +132,7 @@ final class Backfiller {
   }
 
   private void startReads() {
+    memory.setGroupLimit(networkWindow.getWindowBytes());
     if (isAwaitingPermit || !selectNextCopy()) {
       return;
     }
@@ -287,6 +291,7 @@ final class Backfiller {
         finishRead(permit, () -> applyAbsence(response));
         return;
       }
+      networkWindow.recordResponse(sources.get(sourceIndex), records.getSizeBytes());
       meanRecordBytes += (records.getSizeBytes() / records.count() - meanRecordBytes) / 8;
       permit.release();
       int weight = Read.OVERHEAD_BYTES + records.getSizeBytes();

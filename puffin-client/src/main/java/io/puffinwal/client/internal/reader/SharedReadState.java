@@ -1,7 +1,7 @@
 package io.puffinwal.client.internal.reader;
 
-import io.puffinwal.client.internal.cluster.ReadWindow;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.runtime.rpc.ReadWindow;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;

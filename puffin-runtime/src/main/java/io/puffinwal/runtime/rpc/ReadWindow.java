@@ -1,13 +1,13 @@
-package io.puffinwal.client.internal.cluster;
+package io.puffinwal.runtime.rpc;
 
 import io.puffinwal.protocol.message.Read;
 import java.time.Duration;
 
 /**
- * Congestion control for a client's page reads. Pages share links with its appends, and no
- * scheduler reaches the queues in the network. Pages beyond the bandwidth-delay product form a
- * standing queue, which delays every commit, whereas jitter and pauses delay only some. The window
- * therefore follows the least commit latency of each interval (journal/read-window.md).
+ * Congestion control for a client's page reads and a node's repair. Pages share links with appends,
+ * and no scheduler reaches the queues in the network. Pages beyond the bandwidth-delay product form
+ * a standing queue, which delays every commit, whereas jitter and pauses delay only some. The
+ * window therefore follows the least commit latency of each interval (journal/read-window.md).
  * Thread-safe.
  */
 public final class ReadWindow {
@@ -47,7 +47,7 @@ public final class ReadWindow {
     windowBytes = minBytes;
   }
 
-  /** Records the time from sending a frame to its commit. */
+  /** Records the time from sending a frame to its commit, or the round trip of a node's ping. */
   public synchronized void recordCommit(long latencyNanos, long nowNanos) {
     long gapNanos = hasRecentCommit(nowNanos) ? nowNanos - lastCommitNanos : MIN_INTERVAL_NANOS;
     meanCommitGapNanos += (gapNanos - meanCommitGapNanos) / 16;
@@ -85,7 +85,8 @@ public final class ReadWindow {
     return hasRecentCommit(nowNanos) ? windowBytes : Read.WINDOW_BYTES;
   }
 
-  private boolean hasRecentCommit(long nowNanos) {
+  /** Returns true if a latency was recorded in about the last second. */
+  public synchronized boolean hasRecentCommit(long nowNanos) {
     return nowNanos < intervalEndNanos + 50 * MIN_INTERVAL_NANOS;
   }
 

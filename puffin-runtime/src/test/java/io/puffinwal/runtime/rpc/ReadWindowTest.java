@@ -1,4 +1,4 @@
-package io.puffinwal.client.internal.cluster;
+package io.puffinwal.runtime.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
