@@ -1,5 +1,6 @@
 package io.puffinwal.server.repair;
 
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -8,6 +9,7 @@ import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.runtime.rpc.ReadWindow;
 import io.puffinwal.server.replica.NodeContext;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -21,12 +23,16 @@ final class RepairWindow {
   /** A {@link ReadWindow} follows the least round trip of 20 ms, which needs several samples. */
   private static final long PING_INTERVAL_NANOS = Duration.ofMillis(3).toNanos();
 
+  /** Copies arrive in bursts. The least of the raw samples would fall between two of them. */
+  private static final int SMOOTHING_SAMPLE_COUNT = 4;
+
   private final NodeContext context;
+  private final ReadWindow window = new ReadWindow(RepairWriter.MIN_WINDOW_BYTES);
+  private final Map<String, Long> minRoundTripNanosByZone = new HashMap<>();
 
-  /** The zones differ in their round trips, so each has its own window. */
-  private final Map<Integer, ReadWindow> windowByZoneIndex = new HashMap<>();
+  /** The moving average of the round trips' excess over their zones' least. */
+  private long queueDelayNanos;
 
-  private ReadWindow lastSampledWindow = createWindow();
   private long nextPingNanos;
 
   RepairWindow(NodeContext context) {
@@ -37,46 +43,43 @@ final class RepairWindow {
   /** Returns the size of one read unless a recent ping has shown that the path can carry more. */
   int getWindowBytes() {
     long nowNanos = context.loop().getNanoTime();
-    return lastSampledWindow.hasRecentCommit(nowNanos)
-        ? lastSampledWindow.getWindowBytes(nowNanos)
+    return window.hasRecentCommit(nowNanos)
+        ? window.getWindowBytes(nowNanos)
         : RepairWriter.MIN_WINDOW_BYTES;
   }
 
   /** Records that {@code sizeBytes} of records have arrived from {@code sourceId}. */
   void recordResponse(String sourceId, int sizeBytes) {
-    windowByZoneIndex.values().forEach(window -> window.recordPage(sizeBytes));
+    window.recordPage(sizeBytes);
     long nowNanos = context.loop().getNanoTime();
-    if (nowNanos - nextPingNanos >= 0
-        && context.cluster().getState().nodes().containsKey(sourceId)) {
+    NodeInfo source = context.cluster().getState().nodes().get(sourceId);
+    if (source != null && nowNanos - nextPingNanos >= 0) {
       nextPingNanos = nowNanos + PING_INTERVAL_NANOS;
-      sendPing(sourceId, nowNanos);
+      sendPing(source, nowNanos);
     }
   }
 
-  private void sendPing(String sourceId, long startNanos) {
-    NodeChannel channel = context.peers().getChannel(sourceId, TrafficClass.CONTROL);
+  private void sendPing(NodeInfo source, long startNanos) {
+    NodeChannel channel = context.peers().getChannel(source.id(), TrafficClass.CONTROL);
     channel.markNeeded();
     channel.connect();
     // The round trip must not include a handshake.
-    if (!channel.isConnected()) {
-      return;
+    if (channel.isConnected()) {
+      channel.request(
+          new Ping(),
+          NodePool.PEER_REQUEST_TIMEOUT,
+          response -> {
+            if (!(response instanceof Failure)) {
+              recordRoundTrip(source.zone(), context.loop().getNanoTime() - startNanos);
+            }
+          });
     }
-    ReadWindow window =
-        windowByZoneIndex.computeIfAbsent(
-            context.cluster().getState().getZoneIndex(sourceId), _ -> createWindow());
-    channel.request(
-        new Ping(),
-        NodePool.PEER_REQUEST_TIMEOUT,
-        response -> {
-          if (!(response instanceof Failure)) {
-            long nowNanos = context.loop().getNanoTime();
-            window.recordCommit(nowNanos - startNanos, nowNanos);
-            lastSampledWindow = window;
-          }
-        });
   }
 
-  private static ReadWindow createWindow() {
-    return new ReadWindow(RepairWriter.MIN_WINDOW_BYTES);
+  private void recordRoundTrip(String zone, long roundTripNanos) {
+    long nowNanos = context.loop().getNanoTime();
+    long excessNanos = roundTripNanos - minRoundTripNanosByZone.merge(zone, roundTripNanos, Math::min);
+    queueDelayNanos += (excessNanos - queueDelayNanos) / (window.hasRecentCommit(nowNanos) ? SMOOTHING_SAMPLE_COUNT : 1);
+    window.recordCommit(Collections.max(minRoundTripNanosByZone.values()) + queueDelayNanos, nowNanos);
   }
 }
