@@ -13,7 +13,7 @@ import java.util.Map;
  * reports. See journal/voters-that-peers-report.md. Not thread-safe.
  */
 final class VoterFailures {
-  /** Exceeds a request's timeout, so that an overloaded voter's single failures do not count. */
+  /** The failures of one disconnect, and a single timeout, span less than this. */
   private static final long MIN_FAILURE_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Exceeds the time between two failures. A removed voter receives no further request. */

@@ -6,7 +6,6 @@ import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
-import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.join.SourceRouter;
 import io.puffinwal.server.join.StallHistory;
 import io.puffinwal.server.replica.NodeContext;
@@ -31,6 +30,12 @@ final class VoterRequests {
    */
   private static final Duration MAX_TOLERATED_SILENCE = Duration.ofMillis(900);
 
+  /**
+   * Exceeds the silence after which a channel disconnects, and starts again with each response to
+   * an earlier request. A voter that is only delayed therefore completes its requests.
+   */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(6);
+
   private final NodeContext context;
   private final SourceRouter router;
   private final Map<String, Long> silenceStartNanosByNodeId = new HashMap<>();
@@ -52,23 +57,27 @@ final class VoterRequests {
   }
 
   boolean isDirectlyReachable(String nodeId) {
-    return (isBulkChannelResponsive(nodeId) || isBrieflySilent(nodeId, MAX_TOLERATED_SILENCE))
+    return (isBulkChannelResponsive(nodeId) || isBrieflySilent(nodeId))
         && findForwarderAfterStalls(nodeId) == null;
   }
 
   /**
-   * Counts a request to an unresponsive node as failed, unless the silence is shorter than that
-   * request's timeout. An idle node sends no later request whose success would clear the failure.
+   * Counts a request to an unresponsive node as failed, unless its connection is still open. An
+   * idle node sends no later request whose success would clear the failure.
    */
   void recordUnsentRequest(String nodeId, MessageType type) {
-    if (!isBrieflySilent(nodeId, NodePool.PEER_REQUEST_TIMEOUT)) {
+    if (!isBulkChannelConnected(nodeId)) {
       failures.recordFailure(nodeId, type);
     }
   }
 
-  private boolean isBrieflySilent(String nodeId, Duration maxSilence) {
-    return context.peers().getChannel(nodeId, TrafficClass.BULK).isConnected()
-        && measureSilenceNanos(nodeId) < maxSilence.toNanos();
+  private boolean isBulkChannelConnected(String nodeId) {
+    return context.peers().getChannel(nodeId, TrafficClass.BULK).isConnected();
+  }
+
+  private boolean isBrieflySilent(String nodeId) {
+    return isBulkChannelConnected(nodeId)
+        && measureSilenceNanos(nodeId) < MAX_TOLERATED_SILENCE.toNanos();
   }
 
   /** Returns the time since the channel was first found unresponsive after its last response. */
@@ -94,10 +103,10 @@ final class VoterRequests {
   /** {@code callback} receives the response or a failure. */
   void sendRequest(String nodeId, Message request, Consumer<Message> callback) {
     String recipientId = selectRecipient(nodeId);
-    context.requestPeer(
-        recipientId,
-        TrafficClass.BULK,
+    NodeChannel channel = context.peers().getChannel(recipientId, TrafficClass.BULK);
+    channel.requestInOrder(
         recipientId.equals(nodeId) ? request : ProbeNode.wrapRequest(nodeId, request),
+        REQUEST_TIMEOUT,
         response -> {
           if (response instanceof Failure && recipientId.equals(nodeId)) {
             recordStall(nodeId);

@@ -7,8 +7,9 @@ import java.time.Duration;
 /**
  * Tells a saturated disk from a faulty one. Both take long for each group commit, and both have
  * large ones. So after a series of slow commits it pauses appends, compaction and repair until the
- * disk is idle, and times an empty commit, which only a saturated disk finishes quickly. See
- * journal/even-overload.md. Not thread-safe.
+ * disk is idle, and times an empty commit, which only a saturated disk finishes quickly. Large
+ * commits are no evidence of a fault, so the disk counts as saturated until empty commits have been
+ * slow too. See journal/even-overload.md and journal/evidence-for-verdicts.md. Not thread-safe.
  */
 final class SaturationProbe {
   /** Half of the default latency below which no disk counts as slow. */
@@ -24,8 +25,11 @@ final class SaturationProbe {
    */
   private static final int INTERVAL_FACTOR = 50;
 
-  /** A result lasts this long beyond the next probe's due time. */
-  private static final long RESULT_LIFETIME_NANOS = Duration.ofSeconds(3).toNanos();
+  /** Exceeds the 5.6 s for which a slow commit can affect the reported latency. */
+  private static final long SATURATION_LIFETIME_NANOS = Duration.ofSeconds(6).toNanos();
+
+  /** A single slow probe may have waited behind a checkpoint or a metadata write. */
+  private static final int FAULT_PROBE_COUNT = 2;
 
   /** On a saturated disk, the slow commits take at least this multiple of the empty one. */
   private static final int SATURATION_FACTOR = 4;
@@ -39,6 +43,8 @@ final class SaturationProbe {
   private enum Phase {
     IDLE,
     DRAINING,
+    /** A commit without appends may be in progress, and has waited behind the large writes. */
+    DRAINED,
     WRITING,
     /** The empty commit is still being written, and appends fill the next one. */
     WAITING
@@ -49,6 +55,9 @@ final class SaturationProbe {
   private long intervalNanos = MIN_INTERVAL_NANOS;
   private long saturationEndNanos;
   private long lastProbeNanos;
+
+  /** The consecutive slow probes since the last fast commit. */
+  private long slowProbeCount;
 
   // The series of slow commits since the last probe.
   private long slowCommitCount;
@@ -71,12 +80,14 @@ final class SaturationProbe {
     saturationEndNanos = nowNanos;
   }
 
+  /** Returns true if load may explain the recent slow commits. */
   boolean isSaturated(long nowNanos) {
-    return nowNanos - saturationEndNanos < 0;
+    return slowProbeCount < FAULT_PROBE_COUNT
+        && (nowNanos - saturationEndNanos < 0 || slowCommitNanos >= MIN_INTERVAL_NANOS);
   }
 
   boolean holdsAppends() {
-    return phase == Phase.DRAINING || phase == Phase.WRITING;
+    return isRunning() && phase != Phase.WAITING;
   }
 
   /** Returns true while {@link #advanceProbe} must be polled. */
@@ -99,13 +110,20 @@ final class SaturationProbe {
           || SIZE_FACTOR * sizeBytes * slowCommitCount > slowCommitBytes) {
         resetSeries();
       }
-      intervalNanos = durationNanos < SLOW_COMMIT_NANOS ? MIN_INTERVAL_NANOS : intervalNanos;
+      if (durationNanos < SLOW_COMMIT_NANOS) {
+        intervalNanos = MIN_INTERVAL_NANOS;
+        slowProbeCount = 0;
+      }
       return;
     }
     slowCommitNanos += durationNanos;
     slowCommitBytes += sizeBytes;
     // A single stall is no series.
-    if (++slowCommitCount > 1 && slowCommitNanos >= intervalNanos) {
+    if (++slowCommitCount == 1 || slowCommitNanos < MIN_INTERVAL_NANOS) {
+      return;
+    }
+    updateSaturationEnd(nowNanos);
+    if (slowCommitNanos >= intervalNanos) {
       phase = Phase.DRAINING;
       startWriteOffset = store.getWriteOffset();
       startNanos = nowNanos;
@@ -119,6 +137,11 @@ final class SaturationProbe {
       store.setBackgroundWritesPaused(false);
     }
     if (phase == Phase.DRAINING && isDrained(appendEndOffset)) {
+      StoreStatistics statistics = store.getStatistics();
+      startSyncCount = statistics.syncCount() + (statistics.pendingSyncNanos() > 0 ? 1 : 0);
+      phase = Phase.DRAINED;
+    }
+    if (phase == Phase.DRAINED && store.getStatistics().syncCount() >= startSyncCount) {
       StoreStatistics statistics = store.getStatistics();
       startSyncCount = statistics.syncCount();
       startSyncNanos = statistics.syncNanos();
@@ -143,19 +166,22 @@ final class SaturationProbe {
 
   private void finishProbe(long probeNanos, long nowNanos) {
     boolean isSaturated = SATURATION_FACTOR * probeNanos <= slowCommitNanos / slowCommitCount;
-    // A single slow probe may have waited behind a checkpoint or a metadata write.
+    slowProbeCount = isSaturated ? 0 : slowProbeCount + 1;
     long latencyNanos = isSaturated ? probeNanos : Math.min(probeNanos, lastProbeNanos);
     lastProbeNanos = probeNanos;
     intervalNanos =
         Math.max(
             isSaturated ? SATURATED_INTERVAL_NANOS : MIN_INTERVAL_NANOS,
             INTERVAL_FACTOR * latencyNanos);
-    if (isSaturated) {
-      saturationEndNanos = nowNanos + intervalNanos + RESULT_LIFETIME_NANOS;
-    }
+    updateSaturationEnd(nowNanos);
     phase = Phase.IDLE;
     store.setBackgroundWritesPaused(false);
     resetSeries();
+  }
+
+  private void updateSaturationEnd(long nowNanos) {
+    saturationEndNanos =
+        nowNanos + (slowProbeCount < FAULT_PROBE_COUNT ? SATURATION_LIFETIME_NANOS : 0);
   }
 
   private void resetSeries() {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.NetworkProfile;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
@@ -109,6 +111,22 @@ abstract class AffinityScenario extends Scenario {
           if (isDelayed) {
             scheduler.schedule(
                 Duration.ofMillis(delayMillis.getAsLong()).toNanos(), delivery.captureReplay());
+          }
+          return isDelayed;
+        });
+  }
+
+  /** Delays every message that the nodes of the zone send on BULK connections. */
+  void delayBulkMessages(int zoneIndex, Duration delay) {
+    dropMessages(
+        delivery -> {
+          Host sender = delivery.sender().getHost();
+          boolean isDelayed =
+              sender.isStorageNode()
+                  && sender.zoneIndex() == zoneIndex
+                  && delivery.connection().getTrafficClass() == TrafficClass.BULK;
+          if (isDelayed) {
+            scheduler.schedule(delay.toNanos(), delivery.captureReplay());
           }
           return isDelayed;
         });
