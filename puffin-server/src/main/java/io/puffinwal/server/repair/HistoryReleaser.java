@@ -33,6 +33,8 @@ import java.util.TreeMap;
  *
  * <p>Until the release, a node that is short of space drops the records that an incomplete voter
  * has trimmed. That voter may be full, and this node the only one that can take its partitions.
+ * While another zone is vacant, no release is possible, so every node drops the records that its
+ * successor has trimmed.
  *
  * <p>A release covers only the disk that the node had at that time. A node therefore asks the
  * voters again before it removes replicas, and becomes a former member again if they lack its
@@ -66,10 +68,15 @@ final class HistoryReleaser {
           && checkedPartitions.add(partition)) {
         checkVoter(partition, membership, 0);
       }
-    } else if (membership.formerNodeIds().contains(nodeId)
-        && membership.countVoters() == membership.members().size()
-        && checkedPartitions.add(partition)) {
-      checkVoter(partition, membership, 0);
+    } else if (membership.formerNodeIds().contains(nodeId) && checkedPartitions.add(partition)) {
+      Member ownZoneMember = membership.members().get(context.table().getZoneIndex());
+      if (membership.countVoters() == membership.members().size()) {
+        checkVoter(partition, membership, 0);
+      } else if (ownZoneMember.isVoter()) {
+        trimNextPage(partition, membership, ownZoneMember, new StoredRangeCursor(partition));
+      } else {
+        checkedPartitions.remove(partition);
+      }
     }
   }
 

@@ -41,11 +41,7 @@ class RestartInOutageScenarioTest extends DirectClientScenario {
     assertTakeoversCommitAfterARestart(/* isZoneDown= */ false);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "KI-474: HistoryReleaser trims nothing while a zone is vacant",
-      withExceptions = KnownIssue.Reproduced.class)
+  @RepeatedTest(2)
   void formerMemberReleasesTruncatedRecordsDuringAZoneOutage() {
     assertFormerMemberReleasesRecords(/* isZoneDown= */ true);
   }
@@ -98,7 +94,7 @@ class RestartInOutageScenarioTest extends DirectClientScenario {
     waitForResult(writer.truncateLog(1));
     runMillis(120_000);
 
-    KnownIssue.assertFixed(() -> assertThat(getChargedBytes(formerMember)).isZero());
+    assertThat(getChargedBytes(formerMember)).isZero();
   }
 
   private void restartVoterOfZoneA(boolean isZoneDown) {
