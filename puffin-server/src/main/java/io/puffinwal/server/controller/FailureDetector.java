@@ -307,7 +307,8 @@ final class FailureDetector {
               report == null ? 0 : report.liveBytes(),
               report == null ? 0 : report.capacityBytes(),
               report == null ? 0 : report.nearlyFullBytes(),
-              observation.partitionSizes);
+              observation.partitionSizes,
+              verdict.isDiskPersistentlySlow());
       observedNodeById.put(
           node.id(),
           new Observations.Node(observation.incarnation, observation.healthyTicks, assessment));

@@ -43,6 +43,8 @@ final class OutlierDetector {
    *
    * @param isFaulty true if it is slow for a reason that a substitute would not inherit
    * @param isDiskSlow true if its disk is slow now, however briefly
+   * @param isDiskPersistentlySlow true if a severely slow disk has made it faulty for several
+   *     seconds
    * @param isDegrading true if its fsync latency is still rising, so {@code severity} is too low
    * @param isLagging true if it was slow in the last few seconds, so it has no spare capacity
    * @param severity its latency as a multiple of the limit
@@ -50,10 +52,11 @@ final class OutlierDetector {
   record Verdict(
       boolean isFaulty,
       boolean isDiskSlow,
+      boolean isDiskPersistentlySlow,
       boolean isDegrading,
       boolean isLagging,
       double severity) {
-    static final Verdict NONE = new Verdict(false, false, false, false, 0);
+    static final Verdict NONE = new Verdict(false, false, false, false, false, 0);
   }
 
   private static final class History {
@@ -146,7 +149,7 @@ final class OutlierDetector {
       // A substitute would inherit the load, and with it the latency.
       history.slowTicks = 0;
       history.laggingEndTick = tick + sustainedTicks;
-      history.verdict = new Verdict(tick < history.faultEndTick, false, false, true, 0);
+      history.verdict = new Verdict(tick < history.faultEndTick, false, false, false, true, 0);
       return;
     }
     double severity = computeSeverity(report.latencyMicros());
@@ -182,6 +185,7 @@ final class OutlierDetector {
         new Verdict(
             tick < history.faultEndTick,
             isDiskSlow,
+            isSustained && isOutlier && Math.min(severity, diskSeverity) >= SEVERE_FACTOR,
             isDiskSlow && diskSeverity > DEGRADING_FACTOR * severity,
             tick < history.laggingEndTick,
             severity);

@@ -20,6 +20,7 @@ import java.util.List;
  * @param severity a {@code SLOW} node's latency as a multiple of the limit, otherwise 0
  * @param nearlyFullBytes as in {@link NodeReport}
  * @param partitionSizes as in {@link NodeReport}
+ * @param isDiskPersistentlySlow true if a fault has made its disk severely slow for several seconds
  */
 @RecordBuilder
 public record NodeAssessment(
@@ -36,7 +37,8 @@ public record NodeAssessment(
     long liveBytes,
     long capacityBytes,
     long nearlyFullBytes,
-    List<NodeReport.PartitionSize> partitionSizes)
+    List<NodeReport.PartitionSize> partitionSizes,
+    boolean isDiskPersistentlySlow)
     implements NodeAssessmentBuilder.With {
   /** A node about which there is no observation. */
   public static final NodeAssessment UNKNOWN =
@@ -54,7 +56,8 @@ public record NodeAssessment(
           0,
           0,
           0,
-          List.of());
+          List.of(),
+          false);
 
   public boolean isHealthy() {
     return condition == NodeInfo.Condition.HEALTHY && !isSuspect;

@@ -19,9 +19,10 @@ import java.util.function.Predicate;
  * their argument if nothing moves. A move only vacates a zone and names the node that is to join.
  *
  * <p>A voter that still accepts records is removed only while every other zone of the partition has
- * a voter that is healthy or no slower. One that is down is removed only if a substitute can join,
- * or the other zones have a quorum. Balancing, a drain and the replacement of a full node, move a
- * partition only to a node with space for it.
+ * a voter that is healthy or no slower, or if its disk stays severely slow during a zone outage.
+ * One that is down is removed only if a substitute can join, or the other zones have a quorum.
+ * Balancing, a drain and the replacement of a full node, move a partition only to a node with space
+ * for it.
  */
 public final class PartitionPlanner {
   /** The most partitions that one call of {@link #balancePartitions} moves in one zone. */
@@ -250,7 +251,7 @@ public final class PartitionPlanner {
     Predicate<ZonePlan.Node> isImprovement = target -> isDown || !target.assessment.isInBackoff();
     for (int partition : node.listPartitions()) {
       if (!plan.getMember(partition).isVoter()
-          || (isDown ? plan.canOtherZonesServeJoin(partition) : plan.canSpareVoter(partition))) {
+          || (isDown ? plan.canOtherZonesServeJoin(partition) : plan.canReplaceVoter(partition))) {
         plan.findSubstitute(
                 partition,
                 isImprovement.and(target -> hasSpaceToSubstitute(plan, node, target, partition)))

@@ -207,11 +207,34 @@ final class ZonePlan {
    * has a voter that is healthy or, if this one is slow, at most about as slow.
    */
   boolean canSpareVoter(int partition) {
+    return countVotersAtLeastAsFast(partition) == partitions.get(partition).members().size() - 1;
+  }
+
+  /**
+   * Returns true if a substitute for the zone's working voter makes commits faster. While other
+   * zones are down, the partition commits nothing until the substitute has joined, so only a
+   * persistently slow disk justifies that.
+   */
+  boolean canReplaceVoter(int partition) {
+    NodeAssessment own = getAssessment(getMember(partition).nodeId());
+    if (!own.isDiskPersistentlySlow()) {
+      return canSpareVoter(partition);
+    }
+    Membership membership = partitions.get(partition);
+    int voterCount = countVotersAtLeastAsFast(partition);
+    int downCount =
+        countOtherZones(
+            partition, member -> getAssessment(member.targetNodeId()).isRestartTimeoutExpired());
+    return voterCount + downCount == membership.members().size() - 1
+        && voterCount + 1 >= membership.getQuorumSize()
+        && membership.hasSufficientSources(nodeId -> !getAssessment(nodeId).isSilent());
+  }
+
+  private int countVotersAtLeastAsFast(int partition) {
     NodeAssessment own = getAssessment(getMember(partition).nodeId());
     return countOtherZones(
-            partition,
-            member -> member.isVoter() && isAtLeastAsFast(getAssessment(member.nodeId()), own))
-        == partitions.get(partition).members().size() - 1;
+        partition,
+        member -> member.isVoter() && isAtLeastAsFast(getAssessment(member.nodeId()), own));
   }
 
   boolean lacksQuorum(int partition) {

@@ -78,8 +78,12 @@ final class RepairWindow {
 
   private void recordRoundTrip(String zone, long roundTripNanos) {
     long nowNanos = context.loop().getNanoTime();
-    long excessNanos = roundTripNanos - minRoundTripNanosByZone.merge(zone, roundTripNanos, Math::min);
-    queueDelayNanos += (excessNanos - queueDelayNanos) / (window.hasRecentCommit(nowNanos) ? SMOOTHING_SAMPLE_COUNT : 1);
-    window.recordCommit(Collections.max(minRoundTripNanosByZone.values()) + queueDelayNanos, nowNanos);
+    long excessNanos =
+        roundTripNanos - minRoundTripNanosByZone.merge(zone, roundTripNanos, Math::min);
+    queueDelayNanos +=
+        (excessNanos - queueDelayNanos)
+            / (window.hasRecentCommit(nowNanos) ? SMOOTHING_SAMPLE_COUNT : 1);
+    window.recordCommit(
+        Collections.max(minRoundTripNanosByZone.values()) + queueDelayNanos, nowNanos);
   }
 }

@@ -97,6 +97,37 @@ class PartitionPlannerTest {
     assertThat(countPartitions("a1")).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true,true,HEALTHY,true",
+    "false,true,HEALTHY,false",
+    "true,false,HEALTHY,false",
+    "true,true,FULL,false"
+  })
+  void replacesOnlyPersistentlySlowDiskDuringZoneOutage(
+      boolean isDiskPersistentlySlow,
+      boolean isOutageLong,
+      Condition otherVoterCondition,
+      boolean expectsReplacement) {
+    createCluster(3, 2, 16);
+    for (String nodeId : List.of("c1", "c2")) {
+      setEvictable(nodeId, Condition.DOWN);
+      assessments.computeIfPresent(
+          nodeId, (_, assessment) -> assessment.withIsRestartTimeoutExpired(isOutageLong));
+    }
+    for (String nodeId : List.of("b1", "b2")) {
+      assessments.computeIfPresent(
+          nodeId, (_, assessment) -> assessment.withCondition(otherVoterCondition));
+    }
+    setEvictable("a1", Condition.SLOW);
+    assessments.computeIfPresent(
+        "a1", (_, assessment) -> assessment.withIsDiskPersistentlySlow(isDiskPersistentlySlow));
+
+    replaceNodes();
+
+    assertThat(countPartitions("a1")).isEqualTo(expectsReplacement ? 0 : 8);
+  }
+
   @Test
   void replacesTwoDownVotersOfFiveOneAtATime() {
     createCluster(5, 2, 64);
@@ -153,7 +184,8 @@ class PartitionPlannerTest {
             80,
             100,
             0,
-            List.of()));
+            List.of(),
+            false));
     setEvictable("a1", Condition.FULL);
     assertThat(PartitionPlanner.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
   }
@@ -499,14 +531,16 @@ class PartitionPlannerTest {
             0,
             100,
             0,
-            List.of()));
+            List.of(),
+            false));
   }
 
   private void setEvictable(String nodeId, Condition condition) {
     assessments.put(
         nodeId,
         new NodeAssessment(
-            condition, false, false, true, false, false, true, false, 0, 0, 0, 100, 0, List.of()));
+            condition, false, false, true, false, false, true, false, 0, 0, 0, 100, 0, List.of(),
+            false));
   }
 
   private void setFull(String nodeId) {

@@ -2,26 +2,18 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.puffinwal.simulation.KnownIssue;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disk of zone A's voter becomes slow. The other node of that zone is healthy. */
 @Tag("slow")
 class SlowDiskInOutageScenarioTest extends Scenario {
   private static final Duration DISK_LATENCY = Duration.ofMillis(500);
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "KI-472: a voter that answers is not removed while another zone is down",
-      withExceptions = KnownIssue.Reproduced.class)
+  @RepeatedTest(SEED_COUNT)
   void takeoverAvoidsTheSlowDiskDuringAZoneOutage() {
     startCluster(2);
     cluster.listZoneNodes(getVoter(ZONE_C)).forEach(SimulatedNode::losePower);
@@ -48,6 +40,6 @@ class SlowDiskInOutageScenarioTest extends Scenario {
 
     Duration duration = measureDuration(() -> commitRecords(openWriter(), 1));
 
-    KnownIssue.assertFixed(() -> assertThat(duration).isLessThan(DISK_LATENCY));
+    assertThat(duration).isLessThan(DISK_LATENCY);
   }
 }

@@ -270,9 +270,23 @@ class ControllerTest {
   }
 
   @Test
-  void keepsSlowAndStalledVotersWhileAnotherZoneIsDown() {
+  void replacesSeverelySlowDiskAfterAnotherZoneHasBeenDownForTheRestartTimeout() {
     ZONE_B.forEach(nodeId -> cluster.getNode(nodeId).getProcess().pause());
     cluster.setSyncLatency("a1", SLOW_SYNC);
+    runSeconds(9);
+    assertThat(listAssignments()).isEqualTo(initialAssignments);
+
+    runSeconds(5);
+
+    assertThat(cluster.countPartitions("a1")).isZero();
+    assertThat(cluster.getState().partitions())
+        .allMatch(membership -> membership.selectZones(Member::isVoter) == 0b101);
+  }
+
+  @Test
+  void keepsMildlySlowAndStalledVotersWhileAnotherZoneIsDown() {
+    ZONE_B.forEach(nodeId -> cluster.getNode(nodeId).getProcess().pause());
+    cluster.setSyncLatency("a1", Duration.ofMillis(15));
     cluster.getNode("c1").getProcess().pause();
     runSeconds(30);
     // Zone b is vacated for a barrier, but only where the other two zones respond.
