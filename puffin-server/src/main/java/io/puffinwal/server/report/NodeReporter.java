@@ -36,8 +36,11 @@ public final class NodeReporter {
    */
   private static final int WRITE_TIMEOUT_FACTOR = 3;
 
-  /** Ten seconds, which no read needs under load. A pause of the process yields no samples. */
+  /** Ten seconds. A pause of the process yields no samples. */
   private static final int READ_TIMEOUT_SAMPLE_COUNT = 100;
+
+  /** A read also waits behind the writes of a saturated disk, which extends the timeout to 80 s. */
+  private static final double SATURATED_SAMPLE_WEIGHT = 1.0 / 8;
 
   /** An idle disk is written this often, because joins depend on it too. */
   private static final int MAX_IDLE_SAMPLE_COUNT = 10;
@@ -54,8 +57,8 @@ public final class NodeReporter {
   private long lastSampleNanos;
   private int idleSampleCount;
 
-  /** The consecutive samples in which the oldest task of the store was the same. */
-  private long pendingReadSampleCount;
+  /** The consecutive samples in which the oldest task of the store was the same, weighted. */
+  private double pendingReadSampleCount;
 
   /** The stored version at the last sample, or -1 if no later state was being written. */
   private long lastWritingBaseVersion = -1;
@@ -206,7 +209,8 @@ public final class NodeReporter {
     boolean isReadPending =
         statistics.oldestTaskNumber() > 0
             && statistics.oldestTaskNumber() == lastStatistics.oldestTaskNumber();
-    pendingReadSampleCount = isReadPending ? pendingReadSampleCount + 1 : 0;
+    double sampleWeight = isDiskSaturated.getAsBoolean() ? SATURATED_SAMPLE_WEIGHT : 1;
+    pendingReadSampleCount = isReadPending ? pendingReadSampleCount + sampleWeight : 0;
     sizeScanner.scanReplicas();
     lastStatistics = statistics;
     lastSampleNanos = nowNanos;

@@ -28,8 +28,13 @@ final class SaturationProbe {
   /** Exceeds the 5.6 s for which a slow commit can affect the reported latency. */
   private static final long SATURATION_LIFETIME_NANOS = Duration.ofSeconds(6).toNanos();
 
-  /** A single slow probe may have waited behind a checkpoint or a metadata write. */
-  private static final int FAULT_PROBE_COUNT = 2;
+  /**
+   * A fault needs two slow probes, or eight slow small commits, which run beside background writes.
+   * A single probe may have waited behind a checkpoint or a metadata write.
+   */
+  private static final int MIN_FAULT_SCORE = 8;
+
+  private static final int PROBE_SCORE = 4;
 
   /** On a saturated disk, the slow commits take at least this multiple of the empty one. */
   private static final int SATURATION_FACTOR = 4;
@@ -56,8 +61,8 @@ final class SaturationProbe {
   private long saturationEndNanos;
   private long lastProbeNanos;
 
-  /** The consecutive slow probes since the last fast commit. */
-  private long slowProbeCount;
+  /** Rises with each slow probe or slow small commit. A fast one resets it. */
+  private long faultScore;
 
   // The series of slow commits since the last probe.
   private long slowCommitCount;
@@ -66,6 +71,10 @@ final class SaturationProbe {
 
   /** The total duration of the other commits within the series. */
   private long otherCommitNanos;
+
+  // The last series that was long enough for a probe.
+  private long lastMeanNanos;
+  private long lastMeanBytes;
 
   // At the start of the probe.
   private long startWriteOffset;
@@ -82,7 +91,7 @@ final class SaturationProbe {
 
   /** Returns true if load may explain the recent slow commits. */
   boolean isSaturated(long nowNanos) {
-    return slowProbeCount < FAULT_PROBE_COUNT
+    return faultScore < MIN_FAULT_SCORE
         && (nowNanos - saturationEndNanos < 0 || slowCommitNanos >= MIN_INTERVAL_NANOS);
   }
 
@@ -112,7 +121,9 @@ final class SaturationProbe {
       }
       if (durationNanos < SLOW_COMMIT_NANOS) {
         intervalNanos = MIN_INTERVAL_NANOS;
-        slowProbeCount = 0;
+        faultScore = 0;
+      } else if (2 * SATURATION_FACTOR * sizeBytes <= lastMeanBytes) {
+        updateFaultScore(durationNanos, /* score= */ 1, nowNanos);
       }
       return;
     }
@@ -122,7 +133,9 @@ final class SaturationProbe {
     if (++slowCommitCount == 1 || slowCommitNanos < MIN_INTERVAL_NANOS) {
       return;
     }
-    updateSaturationEnd(nowNanos);
+    lastMeanNanos = slowCommitNanos / slowCommitCount;
+    lastMeanBytes = slowCommitBytes / slowCommitCount;
+    extendSaturation(nowNanos);
     if (slowCommitNanos >= intervalNanos) {
       phase = Phase.DRAINING;
       startWriteOffset = store.getWriteOffset();
@@ -165,23 +178,32 @@ final class SaturationProbe {
   }
 
   private void finishProbe(long probeNanos, long nowNanos) {
-    boolean isSaturated = SATURATION_FACTOR * probeNanos <= slowCommitNanos / slowCommitCount;
-    slowProbeCount = isSaturated ? 0 : slowProbeCount + 1;
+    updateFaultScore(probeNanos, PROBE_SCORE, nowNanos);
+    boolean isSaturated = faultScore == 0;
     long latencyNanos = isSaturated ? probeNanos : Math.min(probeNanos, lastProbeNanos);
     lastProbeNanos = probeNanos;
     intervalNanos =
         Math.max(
             isSaturated ? SATURATED_INTERVAL_NANOS : MIN_INTERVAL_NANOS,
             INTERVAL_FACTOR * latencyNanos);
-    updateSaturationEnd(nowNanos);
+    extendSaturation(nowNanos);
     phase = Phase.IDLE;
     store.setBackgroundWritesPaused(false);
     resetSeries();
   }
 
-  private void updateSaturationEnd(long nowNanos) {
-    saturationEndNanos =
-        nowNanos + (slowProbeCount < FAULT_PROBE_COUNT ? SATURATION_LIFETIME_NANOS : 0);
+  /** Takes the duration of an empty commit, or of one that is much smaller than the series'. */
+  private void updateFaultScore(long durationNanos, int score, long nowNanos) {
+    faultScore = SATURATION_FACTOR * durationNanos <= lastMeanNanos ? 0 : faultScore + score;
+    if (faultScore >= MIN_FAULT_SCORE) {
+      saturationEndNanos = nowNanos;
+    }
+  }
+
+  private void extendSaturation(long nowNanos) {
+    if (faultScore < MIN_FAULT_SCORE) {
+      saturationEndNanos = nowNanos + SATURATION_LIFETIME_NANOS;
+    }
   }
 
   private void resetSeries() {

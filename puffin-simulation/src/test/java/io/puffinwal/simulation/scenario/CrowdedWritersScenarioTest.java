@@ -77,11 +77,7 @@ class CrowdedWritersScenarioTest extends AffinityScenario {
     assertThat(countPath(RarePath.NODE_MARKED_SLOW)).isZero();
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "KI-381: idle nodes set the median, and the saturation probe finishes too late",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(2)
   void overloadOfOneNodePerZoneMarksNoNodeAsSlow() {
     startLightLoad();
     delayEachNodeUntilUnused();

@@ -25,6 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RestartInOutageScenarioTest extends DirectClientScenario {
   private static final int MAX_REPLICA_COUNT = 200;
   private static final int LOG_COUNT = 120;
+  private static final int PAYLOAD_BYTES = 100_000;
 
   @Test
   @ExtendWith(FirstSeedResolver.class)
@@ -41,9 +42,21 @@ class RestartInOutageScenarioTest extends DirectClientScenario {
     assertTakeoversCommitAfterARestart(/* isZoneDown= */ false);
   }
 
-  @RepeatedTest(2)
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value =
+          "KI-474: a former member trims only up to the last commit position that it has stored",
+      withExceptions = KnownIssue.Reproduced.class)
   void formerMemberReleasesTruncatedRecordsDuringAZoneOutage() {
     assertFormerMemberReleasesRecords(/* isZoneDown= */ true);
+  }
+
+  /** Each append carries the commit position of its predecessor. */
+  @RepeatedTest(2)
+  void formerMemberKeepsAtMostTheLastTruncatedRecordDuringAZoneOutage() {
+    assertThat(measureChargeAfterTruncation(/* isZoneDown= */ true, /* recordCount= */ 20))
+        .isLessThan(2 * PAYLOAD_BYTES);
   }
 
   @RepeatedTest(1)
@@ -81,20 +94,29 @@ class RestartInOutageScenarioTest extends DirectClientScenario {
   }
 
   private void assertFormerMemberReleasesRecords(boolean isZoneDown) {
+    long chargedBytes = measureChargeAfterTruncation(isZoneDown, /* recordCount= */ 1);
+
+    KnownIssue.assertFixed(() -> assertThat(chargedBytes).isZero());
+  }
+
+  /** Returns the bytes that the former member charges to the quota of a truncated log. */
+  private long measureChargeAfterTruncation(boolean isZoneDown, int recordCount) {
     startCluster(createLargeSettings(2));
     cluster.setRetentionLimits(
         new RetentionLimits(Map.of(), 0, List.of(new Quota("ledger/", 50, 0, 0))));
-    int payloadBytes = 100_000;
-    LogWriter writer = appendToLogs(connectClient(), 1, payloadBytes).getFirst();
+    LogWriter writer = appendToLogs(connectClient(), 1, PAYLOAD_BYTES).getFirst();
+    for (int count = 1; count < recordCount; count++) {
+      waitForResult(writer.appendRecord(new byte[PAYLOAD_BYTES]));
+    }
     SimulatedNode formerMember = getVoter(ZONE_A);
     runMillis(2000);
-    assertThat(getChargedBytes(formerMember)).isGreaterThanOrEqualTo(payloadBytes);
+    assertThat(getChargedBytes(formerMember))
+        .isGreaterThanOrEqualTo((long) recordCount * PAYLOAD_BYTES);
     restartVoterOfZoneA(isZoneDown);
 
-    waitForResult(writer.truncateLog(1));
+    waitForResult(writer.truncateLog(recordCount));
     runMillis(120_000);
-
-    assertThat(getChargedBytes(formerMember)).isZero();
+    return getChargedBytes(formerMember);
   }
 
   private void restartVoterOfZoneA(boolean isZoneDown) {

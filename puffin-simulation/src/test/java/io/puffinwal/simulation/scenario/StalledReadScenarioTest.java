@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 
@@ -16,7 +18,7 @@ class StalledReadScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void nodeWithStalledReadsIsReplacedAndRepairAvoidsIt() {
-    SimulatedNode stalled = stallReadsInZoneA(2);
+    SimulatedNode stalled = stallReadsInZoneA(createSettings(2));
 
     waitUntil(() -> getVoter(ZONE_A) != stalled);
 
@@ -28,7 +30,7 @@ class StalledReadScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void nodeWithStalledReadsAndNoSubstituteCompletesQuorum() {
-    SimulatedNode stalled = stallReadsInZoneA(1);
+    SimulatedNode stalled = stallReadsInZoneA(createSettings(1));
     waitUntil(() -> getCondition(stalled) == NodeInfo.Condition.SLOW);
 
     getVoter(ZONE_C).losePower();
@@ -38,9 +40,21 @@ class StalledReadScenarioTest extends Scenario {
     stalled.getDisk().resumeReads();
   }
 
+  @RepeatedTest(1)
+  void readOfASaturatedDiskHasALongerTimeout() {
+    expectsProgress = false;
+    SimulatedNode stalled = stallReadsInZoneA(createLargeSettings(1));
+    cluster.listNodes().forEach(node -> node.getDisk().setBytesPerSecond(1_000_000));
+    new Flood(scheduler, List.of(writer), /* windowCount= */ 4, 32 << 10).refillWindows();
+
+    runMillis(30_000);
+
+    assertThat(countPath(RarePath.NODE_MARKED_SLOW)).isZero();
+    waitUntil(() -> getCondition(stalled) == NodeInfo.Condition.SLOW);
+  }
+
   /** Returns the zone's voter, after a replay has asked it for records that are only on disk. */
-  private SimulatedNode stallReadsInZoneA(int nodesPerZone) {
-    ClusterSettings settings = createSettings(nodesPerZone);
+  private SimulatedNode stallReadsInZoneA(ClusterSettings settings) {
     startCluster(settings.withStore(settings.store().withCacheBytes(0)));
     writer = openWriter();
     for (int count = 0; count < 100; count++) {
