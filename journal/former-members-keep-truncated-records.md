@@ -1,6 +1,6 @@
 # Former members keep truncated records during a zone outage
 
-Topic: capacity. Date: 2027-01-10. Result: Nothing trims their open segments while a zone is vacant. KI-474 is open.
+Topic: capacity. Date: 2027-01-10. Result: Nothing trimmed their open segments while a zone was vacant. They now keep only the last frame of each log, for which KI-474 stays open.
 
 Found by an independent tester in this round (a model), in two forms. In both, zone a had three nodes, and zone c was down.
 
@@ -13,3 +13,10 @@ Cause, by reading: `RecordReleaser` trims only on voters, `OrphanCollector.apply
 Fix to try: let `HistoryReleaser.trimNextPage` copy the voters' trim indexes while a zone is vacant, too.
 
 Test: `RestartInOutageScenarioTest.formerMemberReleasesTruncatedRecordsDuringAZoneOutage`.
+
+## Partial fix
+
+While another zone is vacant, a former member now copies its successor's trim indexes once per scan. Of 20 truncated records it keeps the last, instead of all (`formerMemberKeepsAtMostTheLastTruncatedRecordDuringAZoneOutage`).
+
+R14 forbids a trim beyond the replica's own commit position, and a restarted node knows only the position that its last append carried. So it keeps the last frame of each log, and the original test still fails.
+Removing those too needs the successor's commit position in `CheckRangesResponse`. The testers' scripts were not run again.

@@ -12,3 +12,6 @@ Cause, by reading: `PartitionPlanner.restoreQuorums` moves all of a restarting n
 Fix to try: report heap usage to the planner. Return a partition to its running former voter if the substitute is at its limit or cannot join, as `returnUncopiedPartitions` does for disk space.
 
 Test: `RestartInOutageScenarioTest.takeoversCommitAfterARestartDuringAZoneOutage`.
+
+That fix is not sufficient, by reading. The substitute would stay a former member of the returned partitions, and `HistoryReleaser` removes no replica while a zone is vacant, so its usage would not fall.
+A fix also needs a release that two zones confirm, or replica counts per partition, with which the planner can refuse the first move. Neither was built.

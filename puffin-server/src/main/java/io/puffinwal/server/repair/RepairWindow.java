@@ -3,6 +3,7 @@ package io.puffinwal.server.repair;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Ping;
+import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
@@ -26,12 +27,18 @@ final class RepairWindow {
   /** Copies arrive in bursts. The least of the raw samples would fall between two of them. */
   private static final int SMOOTHING_SAMPLE_COUNT = 4;
 
+  /** A queue delay above this ends the slow start. */
+  private static final long MAX_SLOW_START_DELAY_NANOS = Duration.ofMillis(3).toNanos();
+
   private final NodeContext context;
   private final ReadWindow window = new ReadWindow(RepairWriter.MIN_WINDOW_BYTES);
   private final Map<String, Long> minRoundTripNanosByZone = new HashMap<>();
 
   /** The moving average of the round trips' excess over their zones' least. */
   private long queueDelayNanos;
+
+  /** Doubles with each ping until a queue appears, and is then 0 until repair has been idle. */
+  private int slowStartBytes;
 
   private long nextPingNanos;
 
@@ -44,7 +51,7 @@ final class RepairWindow {
   int getWindowBytes() {
     long nowNanos = context.loop().getNanoTime();
     return window.hasRecentCommit(nowNanos)
-        ? window.getWindowBytes(nowNanos)
+        ? Math.max(slowStartBytes, window.getWindowBytes(nowNanos))
         : RepairWriter.MIN_WINDOW_BYTES;
   }
 
@@ -80,9 +87,15 @@ final class RepairWindow {
     long nowNanos = context.loop().getNanoTime();
     long excessNanos =
         roundTripNanos - minRoundTripNanosByZone.merge(zone, roundTripNanos, Math::min);
-    queueDelayNanos +=
-        (excessNanos - queueDelayNanos)
-            / (window.hasRecentCommit(nowNanos) ? SMOOTHING_SAMPLE_COUNT : 1);
+    if (!window.hasRecentCommit(nowNanos)) {
+      queueDelayNanos = excessNanos;
+      slowStartBytes = RepairWriter.MIN_WINDOW_BYTES;
+    }
+    queueDelayNanos += (excessNanos - queueDelayNanos) / SMOOTHING_SAMPLE_COUNT;
+    slowStartBytes =
+        queueDelayNanos > MAX_SLOW_START_DELAY_NANOS
+            ? 0
+            : Math.min(Read.WINDOW_BYTES, 2 * slowStartBytes);
     window.recordCommit(
         Collections.max(minRoundTripNanosByZone.values()) + queueDelayNanos, nowNanos);
   }

@@ -78,7 +78,7 @@ class RandomOverloadScenarioTest extends AffinityScenario {
     }
     runMillis(OVERLOAD_SECONDS * 1000);
     isOverloaded = false;
-    runMillis((bulkDelay.isZero() ? OVERLOAD_SECONDS : DELAY_SECONDS) * 1000);
+    runMillis((bulkDelay.isZero() ? OVERLOAD_SECONDS : DELAY_SECONDS) * 1000L);
 
     assertThat(countVerdicts())
         .as(

@@ -43,7 +43,10 @@ class StalledReadScenarioTest extends Scenario {
   @RepeatedTest(1)
   void readOfASaturatedDiskHasALongerTimeout() {
     expectsProgress = false;
-    SimulatedNode stalled = stallReadsInZoneA(createLargeSettings(1));
+    ClusterSettings settings = createLargeSettings(1);
+    SimulatedNode stalled =
+        stallReadsInZoneA(settings.withStore(settings.store().withFileBytes(64 << 10)));
+    assertThat(stalled.getStore().getStatistics().oldestTaskNumber()).isPositive();
     cluster.listNodes().forEach(node -> node.getDisk().setBytesPerSecond(1_000_000));
     new Flood(scheduler, List.of(writer), /* windowCount= */ 4, 32 << 10).refillWindows();
 
