@@ -69,6 +69,23 @@ Simulated: 18 nodes, one zone down, and one thread with 500 logs and 12,000 reco
 The decision itself takes 150 to 650 ms. What remains for the slow voter is one round trip for the drain, and a second for the logs whose metadata log has that voter, here a sixth.
 The logs of a paused voter move late on purpose, [after their backlog](second-loss.md).
 
+### Real processes
+
+```sh
+bench/run-scenario custom --nodes-per-zone 2 --node-capacity 256MiB --logs 100 --rate 4000 --warm-up 3s --duration 14s --workload workloads/customer-3s.yaml \
+  --set takeovers.rate=0 --fault pause:a@2+10 --fault slow-sockets:b@1+10 --fault narrow-node:busiest-b@4+6
+```
+
+On four cores of a busy machine, the worst second's p99 was 1.07, 1.11 and 1.12 s, and 0.95 s with three nodes per zone. The latency was normal two seconds after the cap began. One earlier run without this change had stalled for 4.4 s.
+
+Wrong guess: a saturated path would only need the faster drain. In an instrumented run, the capped append connection acknowledged nothing for seconds, while small calls still passed, so all 100 logs left by recovery.
+The detection took 0.55 s, and the recoveries 0.5 s. They copy the uncommitted tails through the capped link, beside the abandoned frames in its send queue.
+
+### The failed appends at full size
+
+The [replay run](full-size-0.4.md) had 2,438 failed appends. This is from reading the code, because that run's summary does not name their cause. The client cannot have refused them for a log's queue: the generator keeps at most 64 appends per log in flight, of 4,096.
+Appends have no timeout either. The generator does shed a record that has waited for 10 s, and a log of 3,000 records/s reaches that after about 12 s on a voter of 130 ms. They are therefore most likely shed records of hot logs that stayed on a slow voter.
+
 ## Tests
 
 `MoveByRecoveryScenarioTest`, `SlowQuorumMoveScenarioTest`, `UnreachableVoterScenarioTest` and `UnreachablePartitionScenarioTest`.
