@@ -5,7 +5,9 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Watcher;
-import io.puffinwal.client.internal.placement.PartitionRanking.Score;
+import io.puffinwal.client.internal.placement.DestinationFilter.Obstacle;
+import io.puffinwal.client.internal.placement.MoveSearch.Destination;
+import io.puffinwal.client.internal.placement.VoterStatus.State;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
@@ -16,14 +18,15 @@ import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntConsumer;
+import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -37,7 +40,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The first preferred partition is that of the first log's metadata log, so no open waits for a
  * poll. The client declares its load to that partition's nodes, and polls other nodes at random
- * times. {@link MoveRules} decides whether it then prefers another partition.
+ * times, or as soon as a voter has failed or has exhausted the {@link DelayBudget}. A {@link
+ * MoveSearch} then decides whether it prefers another partition (journal/measured-placement.md).
  */
 public final class AffinityPlacement implements Placement, Watcher {
   private static final Logger LOG = LoggerFactory.getLogger(AffinityPlacement.class);
@@ -53,12 +57,13 @@ public final class AffinityPlacement implements Placement, Watcher {
   private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(1);
   private static final int POLL_STEP_PERCENT = 3;
 
-  /** A node is left if its delay is this multiple of that of another one in its zone. */
-  static final int SLOWNESS_FACTOR = 2;
+  private static final int STAY_LOG_INTERVAL_TICKS = 5 * TICKS_PER_SECOND;
 
   private final ClusterView cluster;
   private final DelayEstimator delays;
   private final MoveRules rules = new MoveRules();
+  private final DelayBudget budget = new DelayBudget();
+  private final PathMemory memory = new PathMemory();
 
   /**
    * Overlapping polls unbalance the nodes, so their times are random, and a move does not make them
@@ -66,8 +71,8 @@ public final class AffinityPlacement implements Placement, Watcher {
    */
   private final Backoff pollBackoff = new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(16));
 
-  /** The delay of each zone's node at the last poll. */
-  private final long[] polledDelayNanos = new long[Integer.SIZE];
+  /** Spaces the searches that find no replacement for a delayed voter. */
+  private final Backoff retryBackoff = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(2));
 
   /** The last answers of the nodes in {@link #declaredNodeIds}. */
   private final Map<String, NodeLoad> loadByDeclaredNodeId = new HashMap<>();
@@ -93,6 +98,8 @@ public final class AffinityPlacement implements Placement, Watcher {
   private long lastMoveTick;
   private long nextPollTick;
   private long nextDegradedPollTick;
+  private long nextRetryTick;
+  private long nextStayLogTick;
   private int nextPollPercent = SpaceLimits.LOW_SPACE_PERCENT;
   private boolean isPolling;
 
@@ -108,7 +115,7 @@ public final class AffinityPlacement implements Placement, Watcher {
       preferredPartition = metadataLogId.partition();
       handleStateChange();
       declareLoad();
-      nextPollTick = drawPollTick();
+      nextPollTick = drawTick(pollBackoff);
     }
     if (mayBeUsable(preferredPartition)) {
       fallbackPartition = -1;
@@ -165,10 +172,11 @@ public final class AffinityPlacement implements Placement, Watcher {
       declareLoad();
     }
     rules.recordRestart(isVoterRestarting(), tick);
+    boolean isDelayed = recordDelays();
     boolean isDue =
         tick >= nextPollTick
             || (tick >= nextDegradedPollTick && findSustainedZones() != 0)
-            || hasDelayGrown();
+            || (tick >= nextRetryTick && isDelayed);
     if (isDue && !isPolling && hasWriters()) {
       isPolling = true;
       // Processes that start together tick together, and would all choose the same idle nodes.
@@ -183,9 +191,14 @@ public final class AffinityPlacement implements Placement, Watcher {
     Set<String> nodeIds = LoadPoll.sampleNodes(cluster, preferredPartition);
     // Waiting for a silent node would make all its writers act on the same stale loads.
     int responsiveZones = cluster.getAppendRoute(preferredPartition).getResponsiveZones();
-    nodeIds.removeIf(
-        nodeId -> (findZones(preferredPartition, nodeId::equals) & ~responsiveZones) != 0);
-    LoadPoll.start(cluster, nodeIds, this::createDeclaration, this::handlePoll);
+    LoadPoll.start(
+        cluster,
+        nodeIds,
+        nodeId ->
+            !hasCondition(nodeId, NodeInfo.Condition.DOWN)
+                && (findZones(preferredPartition, nodeId::equals) & ~responsiveZones) == 0,
+        this::createDeclaration,
+        this::handlePoll);
   }
 
   /** A node that has started for the first time is idle, so polls become frequent again. */
@@ -205,7 +218,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     }
     if (incarnations.getCount() > previous.getCount()) {
       pollBackoff.resetDelay();
-      nextPollTick = drawPollTick();
+      nextPollTick = drawTick(pollBackoff);
     } else if (incarnations.getMax() > previous.getMax()) {
       rules.recordNodeReturn(cluster.getTick());
     }
@@ -256,8 +269,12 @@ public final class AffinityPlacement implements Placement, Watcher {
   }
 
   private boolean isSlow(String nodeId) {
+    return hasCondition(nodeId, NodeInfo.Condition.SLOW);
+  }
+
+  private boolean hasCondition(String nodeId, NodeInfo.Condition condition) {
     NodeInfo node = cluster.getState().nodes().get(nodeId);
-    return node != null && node.condition() == NodeInfo.Condition.SLOW;
+    return node != null && node.condition() == condition;
   }
 
   private boolean isWorking(String nodeId) {
@@ -270,223 +287,212 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   /** Returns the zones that have failed for longer than a stall, or whose node is declared slow. */
   private int findSustainedZones() {
-    int delayedZones = findZones(preferredPartition, nodeId -> delays.getDelayNanos(nodeId) > 0);
+    int delayedZones = findZones(preferredPartition, nodeId -> delays.getDelay(nodeId).delayNanos() > 0);
     return (delayedZones & findFailedZones(preferredPartition))
         | findZones(preferredPartition, nodeId -> !isWorking(nodeId) || isSlow(nodeId));
   }
 
-  private boolean hasDelayGrown() {
-    return IntStream.range(0, cluster.getState().zones().size())
-        .anyMatch(
-            zoneIndex ->
-                findCostlyDelayNanos(zoneIndex) > SLOWNESS_FACTOR * polledDelayNanos[zoneIndex]);
-  }
-
-  /** Returns the delay of the zone's node if it justifies a move, and otherwise 0. */
-  private long findCostlyDelayNanos(int zoneIndex) {
-    String nodeId = getPreferredNodeId(zoneIndex);
-    long delayNanos = Math.max(delays.getDelayNanos(nodeId), getQueueDelayNanos(nodeId));
-    if (delayNanos == 0) {
-      return 0;
-    }
-    Route route = cluster.getAppendRoute(preferredPartition);
-    int otherStarvedZones =
-        findZones(preferredPartition, id -> !id.equals(nodeId) && getQueueDelayNanos(id) > 0);
-    boolean hasSpareVoter =
-        route.getZoneCount()
-                - Integer.bitCount(findFailedZones(preferredPartition) | otherStarvedZones)
-            > route.getQuorumSize();
-    long delayedTickCount = delays.getDelayedTickCount(nodeId);
-    return rules.justifiesMove(
-            delayNanos,
-            delayedTickCount,
-            getQueueDelayNanos(nodeId) > 0,
-            hasSpareVoter,
-            cluster.getTick())
-        ? delayNanos
-        : 0;
-  }
-
-  private long getQueueDelayNanos(String nodeId) {
-    return delays.selectSignificantNanos(
-        QueueDelays.getCurrentNanos(loadByDeclaredNodeId.get(nodeId)));
-  }
-
-  private String getPreferredNodeId(int zoneIndex) {
-    return cluster.getState().getMembership(preferredPartition).members().get(zoneIndex).nodeId();
-  }
-
-  /**
-   * Removes from {@code nodeIds} those of one zone that would delay commits. The round trip stands
-   * in for a node without samples, so a distant zone moves nothing. A mild delay is better than a
-   * full node, so a writer of a nearly full one considers all nodes.
-   *
-   * @return true if the zone has a much faster node than the one in use
-   */
-  private boolean removeDelayedNodes(Set<String> nodeIds, int zoneIndex, LoadPoll poll) {
-    String currentId = getPreferredNodeId(zoneIndex);
-    polledDelayNanos[zoneIndex] = findCostlyDelayNanos(zoneIndex);
-    if (SpaceLimits.isNearlyFull(poll.getLoads().get(currentId))
-        && polledDelayNanos[zoneIndex] < MoveRules.SEVERE_DELAY_NANOS) {
-      return false;
-    }
-    long maxNanos = polledDelayNanos[zoneIndex] / SLOWNESS_FACTOR;
-    Predicate<String> isInZone = nodeId -> cluster.getState().getZoneIndex(nodeId) == zoneIndex;
-    Predicate<String> isFaster =
-        nodeId ->
-            delays.getPeakDelayNanos(nodeId, currentId) < maxNanos
-                && QueueDelays.getPeakNanos(poll.getLoads().get(nodeId)) < maxNanos
-                && poll.getRoundTripNanos(nodeId) < maxNanos;
-    // Writers have left a starved node, so by its load it would be the best destination.
-    QueueDelays.findStarvedNodes(nodeIds.stream().filter(isInZone).toList(), poll.getLoads())
-        .stream()
-        .filter(nodeId -> !nodeId.equals(currentId))
-        .forEach(nodeIds::remove);
-    boolean hasFasterNode = nodeIds.stream().anyMatch(isInZone.and(isFaster));
-    Predicate<String> wasLeft =
-        nodeId ->
-            isWorking(currentId) && !nodeId.equals(currentId) && delays.getDelayNanos(nodeId) > 0;
-    nodeIds.removeIf(isInZone.and(hasFasterNode ? isFaster.negate() : wasLeft));
-    return hasFasterNode;
-  }
-
-  private void handlePoll(LoadPoll poll) {
-    Map<String, NodeLoad> polledLoads = new HashMap<>(poll.getLoads());
-    polledLoads.keySet().retainAll(cluster.getState().nodes().keySet());
-    loadByDeclaredNodeId.putAll(polledLoads);
-    loadByDeclaredNodeId.keySet().retainAll(declaredNodeIds);
-    Map<String, NodeLoad> usableLoads = new HashMap<>(polledLoads);
-    usableLoads.values().removeIf(NodeLoad::isFull);
-    usableLoads.keySet().removeIf(nodeId -> !isWorking(nodeId) || isSlow(nodeId));
-    int slowZones = findZones(preferredPartition, this::isSlow);
-    for (int zoneIndex = 0; zoneIndex < cluster.getState().zones().size(); zoneIndex++) {
-      slowZones |= removeDelayedNodes(usableLoads.keySet(), zoneIndex, poll) ? 1 << zoneIndex : 0;
-    }
-    nextDegradedPollTick = cluster.getTick() + TICKS_PER_SECOND;
-    nextPollTick = drawPollTick();
-    isPolling = false;
-    moveIfWorthwhile(
-        new PartitionRanking(cluster.getState(), usableLoads, getOwnKibPerSecond()),
-        new LoadLimits(
-            cluster.getState(), polledLoads, preferredPartition, getOwnKibPerSecond(), isStalled()),
-        slowZones);
-  }
-
-  /** Returns true if the last poll found a severe delay of a voter that has not failed. */
-  private boolean isStalled() {
+  private List<VoterStatus> listVoters() {
+    List<Member> members = cluster.getState().getMembership(preferredPartition).members();
     int failedZones = findFailedZones(preferredPartition);
-    return IntStream.range(0, cluster.getState().zones().size())
-        .filter(zoneIndex -> (failedZones & (1 << zoneIndex)) == 0)
-        .anyMatch(zoneIndex -> polledDelayNanos[zoneIndex] >= MoveRules.SEVERE_DELAY_NANOS);
+    return IntStream.range(0, members.size())
+        .mapToObj(zone -> createStatus(members.get(zone).nodeId(), zone, failedZones))
+        .toList();
   }
 
-  /**
-   * {@code limits} apply if {@code slowZones} is not 0, unless the move replaces a failed voter.
-   */
-  private void moveIfWorthwhile(PartitionRanking ranking, LoadLimits limits, int slowZones) {
-    long tick = cluster.getTick();
-    int firstPartition =
-        cluster.getLoop().getRandom().nextInt(cluster.getState().partitions().size());
-    Score current = ranking.computeScore(preferredPartition);
-    Score best = ranking.findBest(preferredPartition, firstPartition, partition -> true);
-    int sustainedZones = findSustainedZones() | slowZones;
-    int failedCount = Integer.bitCount(sustainedZones & findFailedZones(preferredPartition));
-    boolean isLimited = slowZones != 0 && best.degradedCount() >= failedCount;
-    Score destination =
-        isLimited
-            ? ranking.findBest(preferredPartition, firstPartition, limits::permitsMove)
-            : best;
-    int zoneCount = cluster.getState().zones().size();
-    int degradedCount = Integer.bitCount(sustainedZones);
-    rules.recordOutage(current, best, degradedCount, tick);
-    if (!rules.improvesHealth(current, destination, degradedCount, zoneCount, tick)) {
-      if (slowZones != 0) {
-        scheduleRetry();
-      } else if (rules.permitsBalancing(ranking.lacksSpace(current), tick)
-          && ranking.improvesBalance(current, best)) {
-        connectAndMove(best.partition(), this::moveTo);
+  private VoterStatus createStatus(String nodeId, int zoneIndex, int failedZones) {
+    PathDelay path = delays.getDelay(nodeId);
+    NodeLoad load = loadByDeclaredNodeId.get(nodeId);
+    long queueDelayNanos =
+        delays.selectSignificantNanos(
+            load == null ? 0 : TimeUnit.MICROSECONDS.toNanos(load.queueDelayMicros()));
+    State state = State.HEALTHY;
+    if ((failedZones & (1 << zoneIndex)) != 0) {
+      state = State.FAILED;
+    } else if (budget.getUsedPercent(zoneIndex) == 100) {
+      state = State.DELAYED;
+    } else if (isSlow(nodeId)) {
+      state = State.SLOW;
+    }
+    return new VoterStatus(nodeId, state, path, queueDelayNanos);
+  }
+
+  /** Charges this tick's delays to the budget. Returns true if a voter has exhausted it. */
+  private boolean recordDelays() {
+    List<VoterStatus> voters = listVoters();
+    int quorumSize = cluster.getAppendRoute(preferredPartition).getQuorumSize();
+    boolean hasDelay = false;
+    boolean isExhausted = false;
+    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
+      VoterStatus voter = voters.get(zoneIndex);
+      long delayNanos = voter.state() == State.FAILED ? 0 : voter.getDelayNanos();
+      if (delayNanos > 0 && voter.queueDelayNanos() == 0 && !delays.hasFreshSample(voter.nodeId())) {
+        continue;
       }
-    } else if (isLimited) {
-      // All writers of a slow node poll at about the same time, but a node handles their
-      // declarations one at a time.
-      int partition = destination.partition();
-      reserveAndMove(
-          limits.listNewNodes(partition),
-          loads -> limits.permitsMove(partition, loads),
-          () -> {
-            rules.recordDelayMove(cluster.getTick());
-            leaveDegradedNode(partition);
-          });
-    } else {
-      connectAndMove(destination.partition(), this::leaveDegradedNode);
+      long otherVoterCount =
+          voters.stream()
+              .filter(other -> !other.nodeId().equals(voter.nodeId()))
+              .filter(other -> other.state() != State.FAILED && other.queueDelayNanos() == 0)
+              .count();
+      boolean isUrgent = otherVoterCount < quorumSize && !rules.isRestartRecent(cluster.getTick());
+      budget.recordDelay(zoneIndex, delayNanos, isUrgent);
+      hasDelay |= delayNanos > 0;
+      isExhausted |= budget.getUsedPercent(zoneIndex) == 100;
+      if (isUrgent && delayNanos > 0 && !isExhausted && isStayLogDue()) {
+        LOG.info(
+            "Staying on a delayed voter after recent moves: partition={} voters={}"
+                + " recentMoveCount={} usedBudgetPercent={}",
+            preferredPartition,
+            voters,
+            budget.getRecentMoveCount(),
+            budget.getUsedPercent(zoneIndex));
+      }
     }
+    memory.recordTick(hasDelay, cluster.getTick());
+    if (!hasDelay) {
+      budget.recordUndelayedTick();
+      retryBackoff.resetDelay();
+    }
+    return isExhausted;
   }
 
-  /** A forwarded poll does not show that this client reaches a node, as its appends must. */
-  private void connectAndMove(int partition, IntConsumer move) {
-    List<String> nodeIds =
-        cluster.getState().getMembership(partition).members().stream()
-            .filter(Member::isVoter)
-            .map(Member::nodeId)
-            .filter(this::isWorking)
-            .filter(nodeId -> cluster.getChannel(nodeId, TrafficClass.CONTROL).isUnused())
+  private boolean isStayLogDue() {
+    boolean isDue = cluster.getTick() >= nextStayLogTick;
+    nextStayLogTick = isDue ? cluster.getTick() + STAY_LOG_INTERVAL_TICKS : nextStayLogTick;
+    return isDue;
+  }
+
+  /** A delay that all voters share may be this writer's own, so it counts as far as pings show it. */
+  private void handlePoll(LoadPoll poll) {
+    loadByDeclaredNodeId.putAll(poll.getLoads());
+    loadByDeclaredNodeId.keySet().retainAll(declaredNodeIds);
+    List<String> unconfirmedNodeIds =
+        listVoters().stream()
+            .filter(voter -> voter.state() == State.DELAYED && voter.path().isShared())
+            .map(VoterStatus::nodeId)
             .toList();
-    if (nodeIds.isEmpty()) {
-      move.accept(partition);
-    } else {
-      reserveAndMove(
-          nodeIds, loads -> loads.keySet().containsAll(nodeIds), () -> move.accept(partition));
+    PathProbe.probeNodes(cluster, unconfirmedNodeIds, probeNanos -> startSearch(poll, probeNanos));
+  }
+
+  private void startSearch(LoadPoll poll, Map<String, Long> probeNanosByNodeId) {
+    List<VoterStatus> voters =
+        listVoters().stream()
+            .map(
+                voter ->
+                    voter.limitLatency(
+                        probeNanosByNodeId.getOrDefault(voter.nodeId(), Long.MAX_VALUE)))
+            .toList();
+    MoveSearch.Origin origin =
+        new MoveSearch.Origin(
+            preferredPartition,
+            voters,
+            findSustainedZones(),
+            isUsable(preferredPartition),
+            getOwnKibPerSecond());
+    nextPollTick = drawTick(pollBackoff);
+    new MoveSearch(cluster, rules, memory, origin, poll, new SearchOwner(voters)).startAttempt();
+  }
+
+  private final class SearchOwner implements MoveSearch.Owner {
+    private final List<VoterStatus> voters;
+
+    SearchOwner(List<VoterStatus> voters) {
+      this.voters = voters;
+    }
+
+    @Override
+    public void reserveNodes(List<String> nodeIds, Consumer<Map<String, NodeLoad>> onResponses) {
+      releaseReservation();
+      reservedNodeIds = nodeIds;
+      declaredNodeIds.addAll(nodeIds);
+      LoadPoll.start(
+          cluster,
+          nodeIds,
+          nodeId -> true,
+          AffinityPlacement.this::createDeclaration,
+          poll -> onResponses.accept(poll.getLoads()));
+    }
+
+    @Override
+    public void handleDestination(Destination destination) {
+      if (destination.isForDelay()
+          && listVoters().stream().noneMatch(AffinityPlacement::isLeftForDelay)) {
+        // The delay has ended during the search.
+        releaseReservation();
+      } else {
+        reservedNodeIds = List.of();
+        moveTo(destination, voters);
+        retryBackoff.resetDelay();
+      }
+      finishSearch();
+    }
+
+    @Override
+    public void handleNoDestination(SortedMap<String, Obstacle> obstacles) {
+      releaseReservation();
+      boolean isNeeded =
+          voters.stream().anyMatch(AffinityPlacement::isLeftForDelay)
+              || !isUsable(preferredPartition);
+      if (isNeeded && isStayLogDue()) {
+        LOG.info(
+            "Staying for lack of a destination: partition={} voters={} obstacles={}",
+            preferredPartition,
+            voters,
+            obstacles);
+      }
+      nextRetryTick = drawTick(retryBackoff);
+      finishSearch();
+    }
+
+    private void releaseReservation() {
+      if (!reservedNodeIds.isEmpty()) {
+        reservedNodeIds = List.of();
+        declareLoad();
+      }
+    }
+
+    private void finishSearch() {
+      nextDegradedPollTick = cluster.getTick() + TICKS_PER_SECOND;
+      isPolling = false;
     }
   }
 
-  /** Declares the load to {@code nodeIds} first, and moves only if their responses permit that. */
-  private void reserveAndMove(
-      List<String> nodeIds, Predicate<Map<String, NodeLoad>> permitsMove, Runnable move) {
-    isPolling = true;
-    reservedNodeIds = nodeIds;
-    declaredNodeIds.addAll(reservedNodeIds);
-    LoadPoll.start(
-        cluster,
-        reservedNodeIds,
-        this::createDeclaration,
-        poll -> {
-          isPolling = false;
-          reservedNodeIds = List.of();
-          if (permitsMove.test(poll.getLoads())) {
-            move.run();
-          } else {
-            scheduleRetry();
-            declareLoad();
-          }
-        });
+  private static boolean isLeftForDelay(VoterStatus voter) {
+    return voter.state() == State.DELAYED || voter.state() == State.SLOW;
   }
 
-  /** A delay of the destination then starts a poll, even if it is less than the one left behind. */
-  private void leaveDegradedNode(int partition) {
-    Arrays.fill(polledDelayNanos, 0);
-    moveTo(partition);
-  }
-
-  private void moveTo(int partition) {
-    LOG.debug("Moving segments to another partition: from={} to={}", preferredPartition, partition);
+  private void moveTo(Destination destination, List<VoterStatus> voters) {
+    List<String> nodeIds = listTargets(destination.partition());
+    LOG.info(
+        "Moving logs: purpose={} fromPartition={} voters={} toPartition={} nodes={}",
+        destination.purpose(),
+        preferredPartition,
+        voters,
+        destination.partition(),
+        nodeIds);
+    if (destination.isForDelay()) {
+      budget.recordDelayMove();
+      delays.resetSharedDelay();
+    }
+    budget.resetSums();
+    voters.stream()
+        .filter(voter -> voter.path().delayNanos() > 0 && isWorking(voter.nodeId()))
+        .filter(voter -> !nodeIds.contains(voter.nodeId()))
+        .forEach(
+            voter ->
+                memory.recordLatency(
+                    voter.nodeId(), voter.path().latencyNanos(), cluster.getTick()));
     // The last delay of a node that is used again would cause another move before its next sample.
     List<String> previousNodeIds = listTargets(preferredPartition);
-    listTargets(partition).stream()
-        .filter(nodeId -> !previousNodeIds.contains(nodeId))
-        .forEach(delays::resetDelay);
-    preferredPartition = partition;
+    nodeIds.stream().filter(id -> !previousNodeIds.contains(id)).forEach(delays::resetDelay);
+    preferredPartition = destination.partition();
     lastMoveTick = cluster.getTick();
     nextPollPercent = SpaceLimits.LOW_SPACE_PERCENT;
     declareLoad();
   }
 
-  private void scheduleRetry() {
-    int jitterTicks = cluster.getLoop().getRandom().nextInt(TICKS_PER_SECOND);
-    nextPollTick = Math.min(nextPollTick, nextDegradedPollTick + jitterTicks);
-  }
-
-  private long drawPollTick() {
-    long delayNanos = pollBackoff.computeNextDelayNanos(cluster.getLoop().getRandom());
+  private long drawTick(Backoff backoff) {
+    long delayNanos = backoff.computeNextDelayNanos(cluster.getLoop().getRandom());
     return cluster.getTick() + 1 + delayNanos / NodeChannel.TICK.toNanos();
   }
 

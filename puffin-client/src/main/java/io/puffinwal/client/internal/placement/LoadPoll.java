@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Asks nodes for their load, once. Not thread-safe. */
 final class LoadPoll {
@@ -25,12 +26,15 @@ final class LoadPoll {
 
   private final Map<String, NodeLoad> loadByNodeId = new HashMap<>();
   private final Map<String, Long> roundTripNanosByNodeId = new HashMap<>();
+  private final Collection<String> nodeIds;
   private int pendingCount;
 
-  private LoadPoll() {}
+  private LoadPoll(Collection<String> nodeIds) {
+    this.nodeIds = nodeIds;
+  }
 
   /**
-   * Polls those of {@code nodeIds} that are responsive, and completes during the call if there is
+   * Polls those of {@code nodeIds} that are responsive and pass {@code isAwaited}, and completes during the call if there is
    * none.
    *
    * @param requestByNodeId returns the load that this client declares to a node
@@ -38,14 +42,15 @@ final class LoadPoll {
   static void start(
       ClusterView cluster,
       Collection<String> nodeIds,
+      Predicate<String> isAwaited,
       Function<String, DeclareLoad> requestByNodeId,
       Consumer<LoadPoll> onComplete) {
-    LoadPoll poll = new LoadPoll();
+    LoadPoll poll = new LoadPoll(nodeIds);
     long startNanos = cluster.getLoop().getNanoTime();
     for (String nodeId : nodeIds) {
       CallChannel channel = cluster.getCallChannel(nodeId);
       // Appends are never forwarded, so a node that answers only through a forwarder is of no use.
-      if (cluster.getChannel(nodeId, TrafficClass.CONTROL).isResponsive()) {
+      if (isAwaited.test(nodeId) && cluster.getChannel(nodeId, TrafficClass.CONTROL).isResponsive()) {
         poll.pendingCount++;
         channel.request(
             requestByNodeId.apply(nodeId),
@@ -67,7 +72,12 @@ final class LoadPoll {
     }
   }
 
-  /** Returns the loads of the nodes that answered in time. */
+  /** Returns all nodes of the poll, also those without a response. */
+  Collection<String> getNodeIds() {
+    return nodeIds;
+  }
+
+  /** Returns the loads of the nodes that answered in time. The caller may update them. */
   Map<String, NodeLoad> getLoads() {
     return loadByNodeId;
   }

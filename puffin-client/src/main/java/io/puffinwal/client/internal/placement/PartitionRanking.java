@@ -37,6 +37,7 @@ final class PartitionRanking {
   private final ClusterState state;
   private final Map<String, NodeLoad> loadByNodeId;
   private final long ownKibPerSecond;
+  private final Map<String, Long> surchargeByNodeId;
 
   /**
    * Creates a ranking.
@@ -45,6 +46,12 @@ final class PartitionRanking {
    * @param ownKibPerSecond the load that this client would move
    */
   PartitionRanking(ClusterState state, Map<String, NodeLoad> loadByNodeId, long ownKibPerSecond) {
+    this(state, loadByNodeId, ownKibPerSecond, Map.of());
+  }
+
+  /** Adds {@code surchargeByNodeId}, in KiB/s, to the nodes' costs. */
+  PartitionRanking(ClusterState state, Map<String, NodeLoad> loadByNodeId, long ownKibPerSecond, Map<String, Long> surchargeByNodeId) {
+    this.surchargeByNodeId = surchargeByNodeId;
     this.state = state;
     this.loadByNodeId = loadByNodeId;
     this.ownKibPerSecond = ownKibPerSecond;
@@ -61,6 +68,7 @@ final class PartitionRanking {
       } else {
         int excessPercent = Math.max(0, load.livePercent() - SpaceLimits.LOW_SPACE_PERCENT);
         cost += load.otherKibPerSecond() + ownKibPerSecond * excessPercent / PERCENT_PER_WRITER;
+        cost += surchargeByNodeId.getOrDefault(member.nodeId(), 0L);
       }
     }
     return new Score(partition, degradedCount, cost);

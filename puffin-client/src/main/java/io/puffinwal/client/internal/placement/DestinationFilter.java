@@ -1,0 +1,206 @@
+package io.puffinwal.client.internal.placement;
+
+import static io.puffinwal.client.internal.placement.PathDelay.SLOWNESS_FACTOR;
+
+import io.puffinwal.client.internal.placement.VoterStatus.State;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.NodeLoad;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which polled nodes may replace the voter of their zone. It compares measurements, and
+ * estimates no capacity: a node that has not been measured counts as fast until it is probed.
+ */
+final class DestinationFilter {
+  /** Why a writer looks for another partition. */
+  enum Purpose {
+    /** To even out load or space. A destination must not be much slower. */
+    BALANCING,
+    /** To replace a voter. A delayed voter's replacement must be much faster. */
+    RECOVERY,
+    /** The same while appends fall behind, without the limits that only keep the load even. */
+    EMERGENCY
+  }
+
+  /** Why a node is no destination. The log names these. */
+  enum Obstacle {
+    NO_RESPONSE,
+    UNHEALTHY,
+    NOT_FASTER,
+    SLOWER,
+    PAUSES,
+    LOAD,
+    SPACE
+  }
+
+  /** The reported peak recurs in a minority of the intervals, so it adds less to the mean. */
+  private static final int PEAK_TO_MEAN_DIVISOR = 4;
+
+  private final ClusterState state;
+  private final List<VoterStatus> voters;
+  private final LoadPoll poll;
+  private final Map<String, NodeLoad> loadByNodeId;
+  private final Purpose purpose;
+  private final boolean awaitsZoneReturn;
+  private final ToLongFunction<String> getLatencyNanos;
+  private final long ownKibPerSecond;
+
+  /** All writers use each zone, so the zone with the most responses shows the total. */
+  private final long totalKibPerSecond;
+
+  /**
+   * @param awaitsZoneReturn true if the failed voters' zones are expected back, node by node
+   * @param getLatencyNanos returns a node's measured latency, or 0 if there is none
+   */
+  DestinationFilter(
+      ClusterState state,
+      List<VoterStatus> voters,
+      LoadPoll poll,
+      Purpose purpose,
+      boolean awaitsZoneReturn,
+      ToLongFunction<String> getLatencyNanos,
+      long ownKibPerSecond) {
+    this.state = state;
+    this.voters = voters;
+    this.poll = poll;
+    this.purpose = purpose;
+    this.awaitsZoneReturn = awaitsZoneReturn;
+    this.getLatencyNanos = getLatencyNanos;
+    this.ownKibPerSecond = ownKibPerSecond;
+    loadByNodeId = poll.getLoads();
+    totalKibPerSecond =
+        IntStream.range(0, voters.size())
+            .mapToLong(zone -> listLoads(zone).mapToLong(NodeLoad::otherKibPerSecond).sum())
+            .max()
+            .orElseThrow();
+  }
+
+  /** Returns null if the writer may use {@code nodeId}, which may be a current voter. */
+  @Nullable Obstacle findObstacle(String nodeId) {
+    NodeLoad load = loadByNodeId.get(nodeId);
+    NodeInfo node = state.nodes().get(nodeId);
+    if (load == null || node == null) {
+      return Obstacle.NO_RESPONSE;
+    }
+    if (load.isFull()
+        || node.condition() != NodeInfo.Condition.HEALTHY
+        || node.mode() != NodeInfo.Mode.ACTIVE) {
+      return Obstacle.UNHEALTHY;
+    }
+    int zoneIndex = state.getZoneIndex(nodeId);
+    VoterStatus voter = voters.get(zoneIndex);
+    if (nodeId.equals(voter.nodeId())) {
+      return null;
+    }
+    long latencyNanos = getLatencyNanos.applyAsLong(nodeId);
+    if (latencyNanos == PathProbe.FAILED_NANOS) {
+      return Obstacle.NO_RESPONSE;
+    }
+    if (isReplacedForDelay(voter) && !isFaster(load, latencyNanos, voter)) {
+      return Obstacle.NOT_FASTER;
+    }
+    if (purpose != Purpose.BALANCING && lacksSpace(nodeId, load, voter)) {
+      return Obstacle.SPACE;
+    }
+    boolean isReturning = awaitsZoneReturn && voter.state() == State.FAILED;
+    if ((purpose != Purpose.EMERGENCY || isReturning)
+        && load.otherKibPerSecond() > computeLoadLimit(zoneIndex, isReturning)) {
+      return Obstacle.LOAD;
+    }
+    // A mild delay is better than a full node.
+    if (SpaceLimits.isNearlyFull(loadByNodeId.get(voter.nodeId()))) {
+      return null;
+    }
+    if (isSlower(latencyNanos, voter)) {
+      return Obstacle.SLOWER;
+    }
+    return purpose != Purpose.EMERGENCY && isPausing(load, zoneIndex) ? Obstacle.PAUSES : null;
+  }
+
+  /** Returns true if {@code voter} is to be left, provided that its zone has a destination. */
+  boolean isReplacedForDelay(VoterStatus voter) {
+    return purpose != Purpose.BALANCING
+        && voter.state() == State.DELAYED
+        && (isSevere(voter) || !SpaceLimits.isNearlyFull(loadByNodeId.get(voter.nodeId())));
+  }
+
+  private static boolean isSevere(VoterStatus voter) {
+    return voter.state() == State.DELAYED
+        && voter.getDelayNanos() >= DelayBudget.SEVERE_DELAY_NANOS;
+  }
+
+  /**
+   * Compares either the paths or the event loops. A destination's loop is judged by its peak, so
+   * that writers do not move between nodes that pause equally often.
+   */
+  private boolean isFaster(NodeLoad load, long latencyNanos, VoterStatus voter) {
+    PathDelay path = voter.path();
+    // A standing delay excludes the voter's pauses, so only a difference of pauses counts.
+    long pauseNanos =
+        getPeakNanos(load)
+            - (path.isStanding() ? getPeakNanos(loadByNodeId.get(voter.nodeId())) : 0);
+    long gainNanos =
+        path.latencyNanos() - latencyNanos - Math.max(0, pauseNanos) / PEAK_TO_MEAN_DIVISOR;
+    long minGainNanos = Math.max(PathDelay.MIN_NANOS, (SLOWNESS_FACTOR - 1) * latencyNanos);
+    return (path.delayNanos() > 0 && gainNanos >= minGainNanos)
+        || SLOWNESS_FACTOR * getPeakNanos(load) < voter.queueDelayNanos();
+  }
+
+  /** The poll's round trip stands in for the latency of a writer without appends. */
+  private boolean isSlower(long latencyNanos, VoterStatus voter) {
+    long currentNanos =
+        Math.max(voter.path().latencyNanos(), poll.getRoundTripNanos(voter.nodeId()));
+    return latencyNanos > SLOWNESS_FACTOR * currentNanos + PathDelay.MIN_NANOS;
+  }
+
+  /** Writers have left a starved node, so by its load it would be the best destination. */
+  private boolean isPausing(NodeLoad load, int zoneIndex) {
+    long[] peakNanos =
+        listLoads(zoneIndex).mapToLong(DestinationFilter::getPeakNanos).sorted().toArray();
+    return getPeakNanos(load) > SLOWNESS_FACTOR * peakNanos[(peakNanos.length - 1) / 3];
+  }
+
+  /** While appends hardly commit, the destination's other writers have to make room. */
+  private boolean lacksSpace(String nodeId, NodeLoad load, VoterStatus voter) {
+    return voter.state() != State.FAILED
+        && voters.stream().noneMatch(DestinationFilter::isSevere)
+        && load.otherKibPerSecond() > 0
+        && load.otherKibPerSecond() + ownKibPerSecond
+            > new SpaceLimits(state, loadByNodeId, ownKibPerSecond)
+                .computeMaxKibPerSecond(nodeId, load);
+  }
+
+  /**
+   * Returns a node's share of the load if a third of its zone is unusable, or in a returning zone
+   * if none is.
+   */
+  private long computeLoadLimit(int zoneIndex, boolean isReturning) {
+    long nodeCount =
+        poll.getNodeIds().stream().filter(nodeId -> isInZone(nodeId, zoneIndex)).count();
+    return totalKibPerSecond / Math.max(1, isReturning ? nodeCount : 2 * nodeCount / 3);
+  }
+
+  private Stream<NodeLoad> listLoads(int zoneIndex) {
+    return loadByNodeId.entrySet().stream()
+        .filter(entry -> isInZone(entry.getKey(), zoneIndex))
+        .map(Map.Entry::getValue);
+  }
+
+  private boolean isInZone(String nodeId, int zoneIndex) {
+    return state.nodes().containsKey(nodeId) && state.getZoneIndex(nodeId) == zoneIndex;
+  }
+
+  private static long getPeakNanos(@Nullable NodeLoad load) {
+    return load == null
+        ? 0
+        : PathDelay.selectSignificantNanos(
+            TimeUnit.MICROSECONDS.toNanos(load.peakQueueDelayMicros()));
+  }
+}
