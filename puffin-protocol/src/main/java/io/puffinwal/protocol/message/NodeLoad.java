@@ -6,8 +6,8 @@ package io.puffinwal.protocol.message;
  * @param otherKibPerSecond the sum of the loads that all other connections have declared
  * @param livePercent the retained records' share of the node's capacity
  * @param isFull whether the node refuses new records
- * @param maxKibPerSecond the estimated sum of declared loads that leaves the node's event loop
- *     enough idle time
+ * @param maxKibPerSecond a sum of declared loads above which the node's writers have recently been
+ *     delayed, or {@link #NO_LIMIT}. A node of release 0.4.0 sends an estimate from its CPU time
  * @param queueDelayMicros the wait for the node's event loop that has recurred in the last seconds,
  *     for example because its host withholds CPU time. It is 0 below feature level 6
  * @param peakQueueDelayMicros the greatest such wait of the last 15 to 30 s, which needs to have
@@ -21,8 +21,6 @@ public record NodeLoad(
     @Field(87) long queueDelayMicros,
     @Field(88) long peakQueueDelayMicros)
     implements Message {
-  /**
-   * The share of the event loop at {@code maxKibPerSecond}. The rest absorbs bursts and replays.
-   */
-  public static final double MAX_UTILIZATION = 0.7;
+  /** Exceeds any load, and leaves room for arithmetic. */
+  public static final long NO_LIMIT = 1L << 48;
 }

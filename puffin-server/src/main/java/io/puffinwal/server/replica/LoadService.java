@@ -4,6 +4,7 @@ import io.puffinwal.protocol.message.DeclareLoad;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.NodeLoad;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LogStore;
@@ -24,20 +25,23 @@ public final class LoadService {
   /** See {@link NodeLoad#queueDelayMicros} and {@link NodeLoad#peakQueueDelayMicros}. */
   public record QueueDelay(long currentMicros, long peakMicros) {}
 
+  private static final DeclareLoad NO_LOAD = new DeclareLoad(0, 0);
+
   private final LogStore store;
   private final FailedLinkTable failedLinks;
-  private final CapacityEstimator capacityEstimator;
+  private final EventLoop loop;
+  private final AdmissionLimit limit = new AdmissionLimit();
   private final Map<Session, DeclareLoad> loadBySession = new HashMap<>();
   private long totalKibPerSecond;
+  private long delayedKibPerSecond;
 
   public LoadService(NodeContext context) {
     store = context.store();
     failedLinks = new FailedLinkTable(context);
-    capacityEstimator = new CapacityEstimator(context.loop(), () -> totalKibPerSecond);
+    loop = context.loop();
   }
 
   public void start(Dispatcher dispatcher, Supplier<QueueDelay> queueDelay) {
-    capacityEstimator.start();
     dispatcher.register(
         MessageType.DECLARE_LOAD,
         DeclareLoad.class,
@@ -61,12 +65,11 @@ public final class LoadService {
   private void handleDeclareLoad(
       Session session, long requestId, DeclareLoad request, QueueDelay queueDelay) {
     request.unreachableNodeIds().forEach(nodeId -> failedLinks.recordLink(session, nodeId));
-    DeclareLoad previous = loadBySession.put(session, request);
-    if (previous == null) {
+    if (!loadBySession.containsKey(session)) {
       session.addCloseListener(() -> removeSession(session));
     }
-    long otherKibPerSecond = totalKibPerSecond - (previous == null ? 0 : previous.kibPerSecond());
-    totalKibPerSecond = otherKibPerSecond + request.kibPerSecond();
+    replaceLoad(Objects.requireNonNullElse(loadBySession.put(session, request), NO_LOAD), request);
+    long otherKibPerSecond = totalKibPerSecond - request.kibPerSecond();
     StoreStatistics statistics = store.getStatistics();
     int livePercent = (int) (100 * statistics.liveBytes() / statistics.capacityBytes());
     session.respond(
@@ -75,12 +78,25 @@ public final class LoadService {
             otherKibPerSecond,
             livePercent,
             store.isFull(),
-            capacityEstimator.getMaxKibPerSecond(),
+            limit.getMaxKibPerSecond(),
             queueDelay.currentMicros(),
             queueDelay.peakMicros()));
   }
 
   private void removeSession(Session session) {
-    totalKibPerSecond -= Objects.requireNonNull(loadBySession.remove(session)).kibPerSecond();
+    replaceLoad(Objects.requireNonNull(loadBySession.remove(session)), NO_LOAD);
+  }
+
+  private void replaceLoad(DeclareLoad previous, DeclareLoad next) {
+    if (previous.kibPerSecond() == 0 && next.kibPerSecond() > 0) {
+      limit.recordArrival(totalKibPerSecond, loop.getNanoTime());
+    }
+    totalKibPerSecond += (long) next.kibPerSecond() - previous.kibPerSecond();
+    delayedKibPerSecond += getDelayedKibPerSecond(next) - getDelayedKibPerSecond(previous);
+    limit.recordLoad(totalKibPerSecond, delayedKibPerSecond, loop.getNanoTime());
+  }
+
+  private static long getDelayedKibPerSecond(DeclareLoad load) {
+    return load.isDelayed() ? load.kibPerSecond() : 0;
   }
 }

@@ -38,6 +38,7 @@ abstract class SaturatedVoterScenario extends DirectClientScenario {
   private final Map<Host, Set<SimulatedProcess>> writersByHost = new HashMap<>();
   private final Map<Host, Long> appendBytesByHost = new HashMap<>();
   private LongStream.Builder latencyNanos = LongStream.builder();
+  private final Map<LogWriter, LongStream.Builder> latencyNanosByHotWriter = new HashMap<>();
   private long writerBytesPerSecond;
 
   /**
@@ -45,6 +46,14 @@ abstract class SaturatedVoterScenario extends DirectClientScenario {
    * runs.
    */
   Runnable startWritersAndIsolateZone(int nodesPerZone, int clientCount) {
+    startWriters(nodesPerZone, clientCount);
+    Runnable healZone = isolateZone(ZONE_A);
+    runMillis(2000);
+    return healZone;
+  }
+
+  /** Starts writers in zones B and C, and lets them balance. */
+  void startWriters(int nodesPerZone, int clientCount) {
     startCluster(
         createLargeSettings(nodesPerZone).withPartitionCount(7 * nodesPerZone * nodesPerZone));
     network.addObserver(
@@ -64,9 +73,6 @@ abstract class SaturatedVoterScenario extends DirectClientScenario {
                 .mapToLong(node -> appendBytesByHost.getOrDefault(node.getHost(), 0L))
                 .sum()
             / clientCount;
-    Runnable healZone = isolateZone(ZONE_A);
-    runMillis(2000);
-    return healZone;
   }
 
   /** Returns a task that starts the new client's load. */
@@ -108,9 +114,13 @@ abstract class SaturatedVoterScenario extends DirectClientScenario {
         payload,
         0,
         payload.length,
-        (_, failure) ->
-            latencyNanos.add(
-                failure == null ? scheduler.getNowNanos() - startNanos : Long.MAX_VALUE));
+        (_, failure) -> {
+          long nanos = failure == null ? scheduler.getNowNanos() - startNanos : Long.MAX_VALUE;
+          latencyNanos.add(nanos);
+          if (payload.length == HOT_PAYLOAD.length) {
+            latencyNanosByHotWriter.computeIfAbsent(writer, _ -> LongStream.builder()).add(nanos);
+          }
+        });
   }
 
   private void recordDelivery(Delivery delivery) {
@@ -151,6 +161,7 @@ abstract class SaturatedVoterScenario extends DirectClientScenario {
   /** Runs for {@code millis}, and returns the p99 of the appends that complete meanwhile. */
   long measureP99Millis(long millis) {
     latencyNanos = LongStream.builder();
+    latencyNanosByHotWriter.clear();
     writersByHost.clear();
     appendBytesByHost.clear();
     runMillis(millis);
@@ -158,6 +169,20 @@ abstract class SaturatedVoterScenario extends DirectClientScenario {
     latencyNanos = LongStream.builder();
     assertThat(sortedNanos).isNotEmpty().doesNotContain(Long.MAX_VALUE);
     return Duration.ofNanos(sortedNanos[sortedNanos.length * 99 / 100]).toMillis();
+  }
+
+  /** Runs for {@code millis}, and returns the greatest of the hot logs' median latencies. */
+  long measureWorstMedianMillis(long millis) {
+    measureP99Millis(millis);
+    assertThat(latencyNanosByHotWriter).as("hot logs with a commit").hasSameSizeAs(clients);
+    long worstNanos =
+        latencyNanosByHotWriter.values().stream()
+            .map(builder -> builder.build().sorted().toArray())
+            .mapToLong(sortedNanos -> sortedNanos[sortedNanos.length / 2])
+            .max()
+            .orElseThrow();
+    latencyNanosByHotWriter.clear();
+    return Duration.ofNanos(worstNanos).toMillis();
   }
 
   /** Returns the number of writers that used the node during the last measurement. */

@@ -14,9 +14,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each client appends to one log at a fixed rate, with the default of 64 in flight. Some nodes run
@@ -61,11 +58,7 @@ class StarvedHotLogScenarioTest extends DirectClientScenario {
   }
 
   /** The nodes' reported delays often cross the limit, each at other times. */
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "KI-494: writers move between nodes that pause equally often",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(2)
   void occasionalPausesOfAllNodesCauseNoMoveOnceThePeaksHaveFormed() {
     startHotLogs(3, 6);
     long rollCount = countRolls();

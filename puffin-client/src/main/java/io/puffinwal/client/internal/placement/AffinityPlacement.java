@@ -11,6 +11,7 @@ import io.puffinwal.client.internal.placement.VoterStatus.State;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.DeclareLoad;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeLoad;
@@ -62,7 +63,11 @@ public final class AffinityPlacement implements Placement, Watcher {
   private final ClusterView cluster;
   private final DelayEstimator delays;
   private final MoveRules rules = new MoveRules();
-  private final DelayBudget budget = new DelayBudget();
+  private final DelayBudget pathBudget = new DelayBudget();
+
+  /** Separate, so that moves on noisy hosts do not postpone the one off a saturated path. */
+  private final DelayBudget pauseBudget = new DelayBudget();
+
   private final PathMemory memory = new PathMemory();
 
   /**
@@ -79,6 +84,10 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private final Set<String> declaredNodeIds = new LinkedHashSet<>();
   private List<String> reservedNodeIds = List.of();
+
+  /** The nodes to which the last declaration has reported a delay. */
+  private List<String> delayedNodeIds = List.of();
+
   private int preferredPartition = -1;
 
   /** Shared by all opens while the preferred partition is unusable, to bound the connections. */
@@ -168,7 +177,8 @@ public final class AffinityPlacement implements Placement, Watcher {
       measureLoad();
       declareLoad();
     } else if (declaredPartition != selectDeclaredPartition()
-        || !declaredNodeIds.containsAll(listLoadedNodes())) {
+        || !declaredNodeIds.containsAll(listLoadedNodes())
+        || !delayedNodeIds.containsAll(listDelayedNodes())) {
       declareLoad();
     }
     rules.recordRestart(isVoterRestarting(), tick);
@@ -176,7 +186,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     boolean isDue =
         tick >= nextPollTick
             || (tick >= nextDegradedPollTick && findSustainedZones() != 0)
-            || (tick >= nextRetryTick && isDelayed);
+            || (tick >= nextRetryTick && (isDelayed || isOverloaded()));
     if (isDue && !isPolling && hasWriters()) {
       isPolling = true;
       // Processes that start together tick together, and would all choose the same idle nodes.
@@ -287,7 +297,11 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   /** Returns the zones that have failed for longer than a stall, or whose node is declared slow. */
   private int findSustainedZones() {
-    int delayedZones = findZones(preferredPartition, nodeId -> delays.getDelay(nodeId).delayNanos() > 0);
+    List<VoterStatus> voters = listVoters();
+    int delayedZones = 0;
+    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
+      delayedZones |= voters.get(zoneIndex).path().delayNanos() > 0 ? 1 << zoneIndex : 0;
+    }
     return (delayedZones & findFailedZones(preferredPartition))
         | findZones(preferredPartition, nodeId -> !isWorking(nodeId) || isSlow(nodeId));
   }
@@ -301,7 +315,7 @@ public final class AffinityPlacement implements Placement, Watcher {
   }
 
   private VoterStatus createStatus(String nodeId, int zoneIndex, int failedZones) {
-    PathDelay path = delays.getDelay(nodeId);
+    PathDelay path = delays.getDelay(nodeId, zoneIndex);
     NodeLoad load = loadByDeclaredNodeId.get(nodeId);
     long queueDelayNanos =
         delays.selectSignificantNanos(
@@ -309,7 +323,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     State state = State.HEALTHY;
     if ((failedZones & (1 << zoneIndex)) != 0) {
       state = State.FAILED;
-    } else if (budget.getUsedPercent(zoneIndex) == 100) {
+    } else if (pathBudget.isExhausted(zoneIndex) || pauseBudget.isExhausted(zoneIndex)) {
       state = State.DELAYED;
     } else if (isSlow(nodeId)) {
       state = State.SLOW;
@@ -322,38 +336,52 @@ public final class AffinityPlacement implements Placement, Watcher {
     List<VoterStatus> voters = listVoters();
     int quorumSize = cluster.getAppendRoute(preferredPartition).getQuorumSize();
     boolean hasDelay = false;
-    boolean isExhausted = false;
+    boolean hasPauses = false;
     for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
       VoterStatus voter = voters.get(zoneIndex);
-      long delayNanos = voter.state() == State.FAILED ? 0 : voter.getDelayNanos();
-      if (delayNanos > 0 && voter.queueDelayNanos() == 0 && !delays.hasFreshSample(voter.nodeId())) {
-        continue;
-      }
       long otherVoterCount =
           voters.stream()
               .filter(other -> !other.nodeId().equals(voter.nodeId()))
               .filter(other -> other.state() != State.FAILED && other.queueDelayNanos() == 0)
               .count();
       boolean isUrgent = otherVoterCount < quorumSize && !rules.isRestartRecent(cluster.getTick());
-      budget.recordDelay(zoneIndex, delayNanos, isUrgent);
+      boolean isWorking = voter.state() != State.FAILED;
+      // A voter that only pauses costs nothing while the others are a quorum.
+      long queueDelayNanos = isWorking && isUrgent ? voter.queueDelayNanos() : 0;
+      pauseBudget.recordDelay(zoneIndex, queueDelayNanos, isUrgent);
+      hasPauses |= queueDelayNanos > 0;
+      long delayNanos = isWorking ? voter.path().delayNanos() : 0;
+      if (delayNanos > 0 && !delays.hasFreshSample(voter.nodeId())) {
+        continue;
+      }
+      pathBudget.recordDelay(zoneIndex, delayNanos, isUrgent);
       hasDelay |= delayNanos > 0;
-      isExhausted |= budget.getUsedPercent(zoneIndex) == 100;
-      if (isUrgent && delayNanos > 0 && !isExhausted && isStayLogDue()) {
+      if (isUrgent && delayNanos > 0 && !pathBudget.isExhausted(zoneIndex) && isStayLogDue()) {
         LOG.info(
             "Staying on a delayed voter after recent moves: partition={} voters={}"
                 + " recentMoveCount={} usedBudgetPercent={}",
             preferredPartition,
             voters,
-            budget.getRecentMoveCount(),
-            budget.getUsedPercent(zoneIndex));
+            pathBudget.getRecentMoveCount(),
+            pathBudget.getUsedPercent(zoneIndex));
       }
     }
     memory.recordTick(hasDelay, cluster.getTick());
-    if (!hasDelay) {
-      budget.recordUndelayedTick();
+    pathBudget.recordTick(hasDelay);
+    pauseBudget.recordTick(hasPauses);
+    if (!hasDelay && !hasPauses) {
       retryBackoff.resetDelay();
     }
-    return isExhausted;
+    return pathBudget.isExhausted() || pauseBudget.isExhausted();
+  }
+
+  /** Returns true if appends fall behind on all voters, which a more even load may end. */
+  private boolean isOverloaded() {
+    return listVoters().stream()
+        .allMatch(
+            voter ->
+                voter.path().delayNanos() >= PathDelay.BACKLOG_NANOS
+                    && delays.hasFreshSample(voter.nodeId()));
   }
 
   private boolean isStayLogDue() {
@@ -366,6 +394,11 @@ public final class AffinityPlacement implements Placement, Watcher {
   private void handlePoll(LoadPoll poll) {
     loadByDeclaredNodeId.putAll(poll.getLoads());
     loadByDeclaredNodeId.keySet().retainAll(declaredNodeIds);
+    poll.getLoads().keySet().retainAll(cluster.getState().nodes().keySet());
+    for (String nodeId : poll.getLoads().keySet()) {
+      delays.recordZoneRoundTrip(
+          cluster.getState().getZoneIndex(nodeId), poll.getRoundTripNanos(nodeId));
+    }
     List<String> unconfirmedNodeIds =
         listVoters().stream()
             .filter(voter -> voter.state() == State.DELAYED && voter.path().isShared())
@@ -388,6 +421,8 @@ public final class AffinityPlacement implements Placement, Watcher {
             voters,
             findSustainedZones(),
             isUsable(preferredPartition),
+ isOverloaded(),
+ pathBudget.getRecentMoveCount(),
             getOwnKibPerSecond());
     nextPollTick = drawTick(pollBackoff);
     new MoveSearch(cluster, rules, memory, origin, poll, new SearchOwner(voters)).startAttempt();
@@ -416,7 +451,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     @Override
     public void handleDestination(Destination destination) {
       if (destination.isForDelay()
-          && listVoters().stream().noneMatch(AffinityPlacement::isLeftForDelay)) {
+          && listVoters().stream().noneMatch(VoterStatus::isSlow)) {
         // The delay has ended during the search.
         releaseReservation();
       } else {
@@ -431,7 +466,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     public void handleNoDestination(SortedMap<String, Obstacle> obstacles) {
       releaseReservation();
       boolean isNeeded =
-          voters.stream().anyMatch(AffinityPlacement::isLeftForDelay)
+          voters.stream().anyMatch(VoterStatus::isSlow)
               || !isUsable(preferredPartition);
       if (isNeeded && isStayLogDue()) {
         LOG.info(
@@ -457,10 +492,6 @@ public final class AffinityPlacement implements Placement, Watcher {
     }
   }
 
-  private static boolean isLeftForDelay(VoterStatus voter) {
-    return voter.state() == State.DELAYED || voter.state() == State.SLOW;
-  }
-
   private void moveTo(Destination destination, List<VoterStatus> voters) {
     List<String> nodeIds = listTargets(destination.partition());
     LOG.info(
@@ -471,10 +502,11 @@ public final class AffinityPlacement implements Placement, Watcher {
         destination.partition(),
         nodeIds);
     if (destination.isForDelay()) {
-      budget.recordDelayMove();
+      (pathBudget.isExhausted() ? pathBudget : pauseBudget).recordDelayMove();
       delays.resetSharedDelay();
     }
-    budget.resetSums();
+    pathBudget.resetSums();
+    pauseBudget.resetSums();
     voters.stream()
         .filter(voter -> voter.path().delayNanos() > 0 && isWorking(voter.nodeId()))
         .filter(voter -> !nodeIds.contains(voter.nodeId()))
@@ -515,6 +547,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     declaredNodeIds.clear();
     cluster.getHomeNodes().setAppendNodes(listTargets(preferredPartition));
     declaredPartition = selectDeclaredPartition();
+    delayedNodeIds = listDelayedNodes();
     declaredNodeIds.addAll(listLoadedNodes());
     declaredNodeIds.addAll(reservedNodeIds);
     nodeIds.addAll(declaredNodeIds);
@@ -544,7 +577,19 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private DeclareLoad createDeclaration(String nodeId) {
     return new DeclareLoad(
-        declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0, declaredPartition);
+        declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0, declaredPartition, List.of(), delayedNodeIds.contains(nodeId));
+  }
+
+  private List<String> listDelayedNodes() {
+    if (cluster.getState().featureLevel() < Release.RELEASE_041_FEATURE_LEVEL) {
+      return List.of();
+    }
+    return listVoters().stream()
+        .filter(voter -> voter.state() != State.FAILED && delays.hasFreshSample(voter.nodeId()))
+        .filter(voter -> voter.path().delayNanos() > 0)
+.filter(voter -> voter.path().isStanding() && !voter.path().isShared())
+        .map(VoterStatus::nodeId)
+        .toList();
   }
 
   private int selectDeclaredPartition() {

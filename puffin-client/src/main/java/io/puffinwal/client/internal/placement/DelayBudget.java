@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.placement;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Decides when a voter's delay is worth a move, which costs a metadata log write per log. Every
@@ -47,9 +48,9 @@ final class DelayBudget {
             : Math.min(getBudget(), sum + weight * Math.min(delayNanos, SEVERE_DELAY_NANOS));
   }
 
-  /** Records a tick in which no working voter has a delay. */
-  void recordUndelayedTick() {
-    remainingDecayTicks = Math.max(0, remainingDecayTicks - 1);
+  /** Call it once per tick, with {@code isDelayed} true if any working voter has a delay. */
+  void recordTick(boolean isDelayed) {
+    remainingDecayTicks = Math.max(0, remainingDecayTicks - (isDelayed ? 0 : 1));
   }
 
   /** Records a move away from a voter that is delayed, but works. */
@@ -63,7 +64,14 @@ final class DelayBudget {
     Arrays.fill(sumByZoneIndex, 0);
   }
 
-  /** Returns the share of the budget that the zone's voter has used. At 100, a move is due. */
+  boolean isExhausted() {
+    return IntStream.range(0, sumByZoneIndex.length).anyMatch(this::isExhausted);
+  }
+
+  boolean isExhausted(int zoneIndex) {
+    return sumByZoneIndex[zoneIndex] >= getBudget();
+  }
+
   int getUsedPercent(int zoneIndex) {
     return (int) Math.min(100, 100 * sumByZoneIndex[zoneIndex] / getBudget());
   }

@@ -18,7 +18,8 @@ import java.util.Map;
  * <p>A voter's <em>delay</em> has two parts. The first is measured against the other voters, and is
  * the greater of its <em>quorum wait</em>, the time that commits wait for it after the first
  * acknowledgement, and its <em>lag</em>, the whole ticks by which it trails even if no commit
- * waits. The second, <em>shared</em> part is the rise of the time to the first acknowledgement. A
+ * waits. The second, <em>shared</em> part is the rise of the time to the first acknowledgement.
+ * The distance to the voter's zone is no delay. A
  * pause of this process looks the same, so a delay counts only above that of this event loop.
  */
 public final class DelayEstimator implements Watcher {
@@ -89,6 +90,7 @@ public final class DelayEstimator implements Watcher {
   private final Map<String, NodeDelay> delayByNodeId = new HashMap<>();
   private final DelayHistory ownDelays = new DelayHistory(STANDING_TICKS, OWN_DELAY_TICKS);
   private final DelayHistory minFirstAcks = new DelayHistory(STANDING_TICKS, STANDING_TICKS);
+  private final Map<Integer, Long> minRoundTripNanosByZone = new HashMap<>();
   private long tickMinFirstAckNanos = Long.MAX_VALUE;
 
   /** The least time to a first acknowledgement since {@link #resetSharedDelay}. */
@@ -143,18 +145,24 @@ public final class DelayEstimator implements Watcher {
     return meanRoundTripNanos;
   }
 
+  /** Records the round trip of a poll. The least one is the distance to the zone. */
+  void recordZoneRoundTrip(int zoneIndex, long roundTripNanos) {
+    minRoundTripNanosByZone.merge(zoneIndex, roundTripNanos, Math::min);
+  }
+
   /** Returns what the last commits show about the path to a voter. */
-  PathDelay getDelay(String nodeId) {
+  PathDelay getDelay(String nodeId, int zoneIndex) {
     NodeDelay delay = delayByNodeId.getOrDefault(nodeId, NO_DELAY);
-    long standingNanos = delay.minWaits.sustainedNanos;
-    long waitNanos =
-        Math.max(
-            standingNanos, Math.max(delay.meanWaits.sustainedNanos, delay.lags.sustainedNanos));
-    long sharedNanos = Math.max(0, minFirstAcks.sustainedNanos - baseFirstAckNanos);
+    long standingNanos = Math.max(delay.minWaits.sustainedNanos, delay.lags.sustainedNanos);
+    long waitNanos = Math.max(standingNanos, delay.meanWaits.sustainedNanos);
+    long firstAckNanos = minFirstAcks.sustainedNanos;
+    long sharedNanos = Math.max(0, firstAckNanos - baseFirstAckNanos);
+    long baseNanos =
+        Math.max(firstAckNanos - sharedNanos, minRoundTripNanosByZone.getOrDefault(zoneIndex, 0L));
     return new PathDelay(
-        selectSignificantNanos(waitNanos + sharedNanos),
-        minFirstAcks.sustainedNanos + waitNanos,
-        standingNanos + sharedNanos >= PathDelay.MIN_NANOS,
+        selectSignificantNanos(firstAckNanos + waitNanos - baseNanos),
+        firstAckNanos + waitNanos,
+        firstAckNanos + standingNanos - baseNanos >= PathDelay.MIN_NANOS,
         sharedNanos > waitNanos);
   }
 

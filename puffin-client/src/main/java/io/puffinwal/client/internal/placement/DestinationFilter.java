@@ -5,6 +5,7 @@ import static io.puffinwal.client.internal.placement.PathDelay.SLOWNESS_FACTOR;
 import io.puffinwal.client.internal.placement.VoterStatus.State;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.NodeLoad;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,14 @@ final class DestinationFilter {
     BALANCING,
     /** To replace a voter. A delayed voter's replacement must be much faster. */
     RECOVERY,
-    /** The same while appends fall behind, without the limits that only keep the load even. */
-    EMERGENCY
+    /** The same while appends fall behind. A destination may pause more often than its peers. */
+    EMERGENCY,
+    /** The same if no destination is within its load limits, which it then tests. */
+    LAST_RESORT;
+
+    boolean isEmergency() {
+      return this == EMERGENCY || this == LAST_RESORT;
+    }
   }
 
   /** Why a node is no destination. The log names these. */
@@ -36,14 +43,24 @@ final class DestinationFilter {
     NOT_FASTER,
     SLOWER,
     PAUSES,
-    LOAD,
-    SPACE
+    LOAD_SHARE,
+    CONGESTION,
+    SPACE,
+    /** The node is usable, but votes in no partition whose other voters are. */
+    NO_PARTITION
   }
 
   /** The reported peak recurs in a minority of the intervals, so it adds less to the mean. */
   private static final int PEAK_TO_MEAN_DIVISOR = 4;
 
+  /** The reports of nodes that pause equally often differ by less than this factor. */
+  private static final int PAUSE_FACTOR = 3;
+
+  /** A writer with this many recent moves has tested the nodes' limits itself. */
+  private static final int MAX_TRIAL_MOVE_COUNT = 2;
+
   private final ClusterState state;
+  private final MoveSearch.Origin origin;
   private final List<VoterStatus> voters;
   private final LoadPoll poll;
   private final Map<String, NodeLoad> loadByNodeId;
@@ -61,19 +78,19 @@ final class DestinationFilter {
    */
   DestinationFilter(
       ClusterState state,
-      List<VoterStatus> voters,
+      MoveSearch.Origin origin,
       LoadPoll poll,
       Purpose purpose,
       boolean awaitsZoneReturn,
-      ToLongFunction<String> getLatencyNanos,
-      long ownKibPerSecond) {
+      ToLongFunction<String> getLatencyNanos) {
     this.state = state;
-    this.voters = voters;
+    this.origin = origin;
+    voters = origin.voters();
     this.poll = poll;
     this.purpose = purpose;
     this.awaitsZoneReturn = awaitsZoneReturn;
     this.getLatencyNanos = getLatencyNanos;
-    this.ownKibPerSecond = ownKibPerSecond;
+    ownKibPerSecond = origin.kibPerSecond();
     loadByNodeId = poll.getLoads();
     totalKibPerSecond =
         IntStream.range(0, voters.size())
@@ -89,13 +106,16 @@ final class DestinationFilter {
     if (load == null || node == null) {
       return Obstacle.NO_RESPONSE;
     }
-    if (load.isFull()
-        || node.condition() != NodeInfo.Condition.HEALTHY
-        || node.mode() != NodeInfo.Mode.ACTIVE) {
-      return Obstacle.UNHEALTHY;
-    }
     int zoneIndex = state.getZoneIndex(nodeId);
     VoterStatus voter = voters.get(zoneIndex);
+    // The controller's verdict predates the delay of a voter that took over the node's load.
+    boolean isSlowNodeUsable = purpose == Purpose.LAST_RESORT && voter.state() == State.DELAYED;
+    boolean isHealthy =
+        node.condition() == NodeInfo.Condition.HEALTHY
+            || (node.condition() == NodeInfo.Condition.SLOW && isSlowNodeUsable);
+    if (load.isFull() || !isHealthy || node.mode() != NodeInfo.Mode.ACTIVE) {
+      return Obstacle.UNHEALTHY;
+    }
     if (nodeId.equals(voter.nodeId())) {
       return null;
     }
@@ -110,18 +130,21 @@ final class DestinationFilter {
       return Obstacle.SPACE;
     }
     boolean isReturning = awaitsZoneReturn && voter.state() == State.FAILED;
-    if ((purpose != Purpose.EMERGENCY || isReturning)
+    if ((purpose != Purpose.LAST_RESORT || isReturning)
         && load.otherKibPerSecond() > computeLoadLimit(zoneIndex, isReturning)) {
-      return Obstacle.LOAD;
+      return Obstacle.LOAD_SHARE;
     }
     // A mild delay is better than a full node.
     if (SpaceLimits.isNearlyFull(loadByNodeId.get(voter.nodeId()))) {
       return null;
     }
+    if (exceedsAdmissionLimit(load, voter)) {
+      return Obstacle.CONGESTION;
+    }
     if (isSlower(latencyNanos, voter)) {
       return Obstacle.SLOWER;
     }
-    return purpose != Purpose.EMERGENCY && isPausing(load, zoneIndex) ? Obstacle.PAUSES : null;
+    return !purpose.isEmergency() && isPausing(load, zoneIndex) ? Obstacle.PAUSES : null;
   }
 
   /** Returns true if {@code voter} is to be left, provided that its zone has a destination. */
@@ -150,7 +173,24 @@ final class DestinationFilter {
         path.latencyNanos() - latencyNanos - Math.max(0, pauseNanos) / PEAK_TO_MEAN_DIVISOR;
     long minGainNanos = Math.max(PathDelay.MIN_NANOS, (SLOWNESS_FACTOR - 1) * latencyNanos);
     return (path.delayNanos() > 0 && gainNanos >= minGainNanos)
-        || SLOWNESS_FACTOR * getPeakNanos(load) < voter.queueDelayNanos();
+        || PAUSE_FACTOR * TimeUnit.MICROSECONDS.toNanos(load.peakQueueDelayMicros()) < voter.queueDelayNanos();
+  }
+
+  /**
+   * A limit may be outdated, so it never keeps a writer that falls behind from evening out the load,
+   * or from a first trial. Below feature level 7, a node may send a limit that it has not measured.
+   */
+  private boolean exceedsAdmissionLimit(NodeLoad load, VoterStatus voter) {
+    NodeLoad source = loadByNodeId.get(voter.nodeId());
+    long kibPerSecond = load.otherKibPerSecond() + ownKibPerSecond;
+    boolean evensOutLoad = source == null || kibPerSecond < source.otherKibPerSecond();
+    boolean isWaived =
+        purpose == Purpose.LAST_RESORT
+            ? evensOutLoad || isSevere(voter) || origin.recentMoveCount() < MAX_TRIAL_MOVE_COUNT
+            : evensOutLoad && origin.isOverloaded();
+    return state.featureLevel() >= Release.RELEASE_041_FEATURE_LEVEL
+        && kibPerSecond > load.maxKibPerSecond()
+        && !isWaived;
   }
 
   /** The poll's round trip stands in for the latency of a writer without appends. */

@@ -7,7 +7,6 @@ import io.puffinwal.client.internal.placement.PartitionRanking.Score;
 import io.puffinwal.client.internal.placement.VoterStatus.State;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.NodeLoad;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * one at a time. A writer that finds another one's load there selects again, so they spread out.
  */
 final class MoveSearch {
-  /** Above this latency, a log of 3,000 records/s with 64 appends in flight falls behind. */
-  private static final long EMERGENCY_LATENCY_NANOS = Duration.ofMillis(20).toNanos();
-
   private static final int MAX_ATTEMPT_COUNT = 8;
 
   /** A node's load may have grown by this fraction since the poll without another writer. */
@@ -41,7 +37,7 @@ final class MoveSearch {
 
     void handleDestination(Destination destination);
 
-    /** {@code obstacles} holds the nodes that could not replace a voter. */
+    /** {@code obstacles} tells why each node could not replace a slow voter. */
     void handleNoDestination(SortedMap<String, Obstacle> obstacles);
   }
 
@@ -50,12 +46,15 @@ final class MoveSearch {
    *
    * @param sustainedZones the mask of the zones that have failed for longer than a stall
    * @param hasQuorum false if the failed voters prevent commits
+   * @param isOverloaded true if appends fall behind on all voters
    */
   record Origin(
       int partition,
       List<VoterStatus> voters,
       int sustainedZones,
       boolean hasQuorum,
+      boolean isOverloaded,
+      int recentMoveCount,
       long kibPerSecond) {}
 
   /**
@@ -72,6 +71,7 @@ final class MoveSearch {
   private final Owner owner;
   private final Map<String, Long> probeNanosByNodeId = new HashMap<>();
   private final SortedMap<String, Obstacle> obstacles = new TreeMap<>();
+  private final boolean mayExceedLimits;
   private int attemptCount;
 
   MoveSearch(
@@ -87,6 +87,23 @@ final class MoveSearch {
     this.origin = origin;
     this.poll = poll;
     this.owner = owner;
+    mayExceedLimits = !origin.hasQuorum || (isFallingBehind() && drawLastResort());
+  }
+
+  /**
+   * Selects about one of a delayed node's writers per round of searches, so that the effect of each
+   * move beyond a limit is measured before the next.
+   */
+  private boolean drawLastResort() {
+    long otherKibPerSecond =
+        origin.voters.stream()
+            .filter(VoterStatus::isSlow)
+            .map(voter -> poll.getLoads().get(voter.nodeId()))
+            .mapToLong(load -> load == null ? 0 : load.otherKibPerSecond())
+            .max()
+            .orElse(0);
+    return cluster.getLoop().getRandom().nextLong(otherKibPerSecond + origin.kibPerSecond + 1)
+        <= origin.kibPerSecond;
   }
 
   void startAttempt() {
@@ -136,14 +153,17 @@ final class MoveSearch {
     if (destination == null && isFallingBehind()) {
       destination = selectReplacement(Purpose.EMERGENCY);
     }
+    if (destination == null && mayExceedLimits) {
+      destination = selectReplacement(Purpose.LAST_RESORT);
+    }
     return destination == null ? selectBalancedPartition() : destination;
   }
 
   private boolean isFallingBehind() {
     return !origin.hasQuorum
         || origin.voters.stream()
-            .filter(voter -> voter.state() == State.DELAYED || voter.state() == State.SLOW)
-            .anyMatch(voter -> voter.path().latencyNanos() >= EMERGENCY_LATENCY_NANOS);
+            .filter(VoterStatus::isSlow)
+            .anyMatch(voter -> voter.path().latencyNanos() >= PathDelay.BACKLOG_NANOS);
   }
 
   private @Nullable Destination selectReplacement(Purpose purpose) {
@@ -158,15 +178,9 @@ final class MoveSearch {
         usableLoads.remove(voter.nodeId());
       }
     }
-    // A measured voter is preferred to a new one. The random part spreads simultaneous searches.
-    Map<String, Long> surchargeByNodeId = new HashMap<>();
-    for (String nodeId : poll.getNodeIds()) {
-      long randomPart = cluster.getLoop().getRandom().nextLong(origin.kibPerSecond + 1);
-      surchargeByNodeId.put(nodeId, isVoter(nodeId) ? 0 : origin.kibPerSecond + randomPart);
-    }
     PartitionRanking ranking =
         new PartitionRanking(
-            cluster.getState(), usableLoads, origin.kibPerSecond, surchargeByNodeId);
+            cluster.getState(), usableLoads, origin.kibPerSecond, drawSurcharges(usableLoads));
     Score current = ranking.computeScore(origin.partition);
     Score best = findBest(ranking, usableLoads);
     int degradedCount = Integer.bitCount(origin.sustainedZones | slowZones);
@@ -177,6 +191,23 @@ final class MoveSearch {
                 current, best, degradedCount, origin.voters.size(), cluster.getTick())
             : best.degradedCount() < Math.min(degradedCount, current.degradedCount());
     return isBetter ? createDestination(best, usableLoads, purpose, slowZones != 0) : null;
+  }
+
+  /**
+   * A measured voter is preferred to a new one, and a node that only an emergency permits comes
+   * last. The random part spreads simultaneous searches.
+   */
+  private Map<String, Long> drawSurcharges(Map<String, NodeLoad> usableLoads) {
+    DestinationFilter filter = createFilter(Purpose.RECOVERY);
+    Map<String, Long> surchargeByNodeId = new HashMap<>();
+    for (String nodeId : poll.getNodeIds()) {
+      if (usableLoads.containsKey(nodeId) && !isVoter(nodeId)) {
+        long randomPart = cluster.getLoop().getRandom().nextLong(origin.kibPerSecond + 1);
+        long penalty = filter.findObstacle(nodeId) == null ? 0 : NodeLoad.NO_LIMIT;
+        surchargeByNodeId.put(nodeId, origin.kibPerSecond + randomPart + penalty);
+      }
+    }
+    return surchargeByNodeId;
   }
 
   private @Nullable Destination selectBalancedPartition() {
@@ -196,15 +227,14 @@ final class MoveSearch {
     long tick = cluster.getTick();
     return new DestinationFilter(
         cluster.getState(),
-        origin.voters,
+        origin,
         poll,
         purpose,
         origin.hasQuorum && rules.isZoneReturning(tick),
         nodeId ->
             Math.max(
                 probeNanosByNodeId.getOrDefault(nodeId, 0L),
-                memory.getLatencyNanos(nodeId, purpose != Purpose.BALANCING, tick)),
-        origin.kibPerSecond);
+                memory.getLatencyNanos(nodeId, purpose != Purpose.BALANCING || origin.isOverloaded, tick)));
   }
 
   private Map<String, NodeLoad> selectUsableLoads(DestinationFilter filter, Purpose purpose) {
@@ -214,11 +244,17 @@ final class MoveSearch {
       if (obstacle != null) {
         usableLoads.remove(nodeId);
       }
-      if (purpose != Purpose.BALANCING) {
-        obstacles.compute(nodeId, (id, previous) -> obstacle);
+      if (purpose != Purpose.BALANCING && isInSlowZone(nodeId)) {
+        obstacles.put(nodeId, obstacle == null ? Obstacle.NO_PARTITION : obstacle);
       }
     }
     return usableLoads;
+  }
+
+  private boolean isInSlowZone(String nodeId) {
+    return !isVoter(nodeId)
+        && cluster.getState().nodes().containsKey(nodeId)
+        && (!origin.hasQuorum || origin.voters.get(cluster.getState().getZoneIndex(nodeId)).isSlow());
   }
 
   private boolean hasAlternative(int zoneIndex, Map<String, NodeLoad> usableLoads) {

@@ -14,6 +14,9 @@ record PathDelay(long delayNanos, long latencyNanos, boolean isStanding, boolean
   /** Exceeds the differences between zones and between disks. A smaller delay counts as 0. */
   static final long MIN_NANOS = Duration.ofMillis(10).toNanos();
 
+  /** Above this latency, a log of 3,000 records/s with 64 appends in flight falls behind. */
+  static final long BACKLOG_NANOS = Duration.ofMillis(20).toNanos();
+
   /** A path or a node is slow if another one in its zone is this many times as fast. */
   static final int SLOWNESS_FACTOR = 2;
 

@@ -19,6 +19,11 @@ record VoterStatus(String nodeId, State state, PathDelay path, long queueDelayNa
     FAILED
   }
 
+  /** Returns true if the voter works, but should be replaced. */
+  boolean isSlow() {
+    return state == State.DELAYED || state == State.SLOW;
+  }
+
   long getDelayNanos() {
     return Math.max(path.delayNanos(), queueDelayNanos);
   }
