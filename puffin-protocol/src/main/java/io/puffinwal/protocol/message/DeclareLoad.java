@@ -12,11 +12,14 @@ import java.util.List;
  *     stalled
  * @param unreachableNodeIds voters of the writer's open segments to which its connection has
  *     failed, for health checks. They expire unless repeated every second
- * @param isDelayed whether the writer's commits show a delay of this node. It is false below feature
- *     level 7
+ * @param isDelayed whether the writer's commits show a delay of this node. It is false below
+ *     feature level 7
  */
 public record DeclareLoad(
-    @Field(1) int kibPerSecond, @Field(2) int partition, @Field(4) List<String> unreachableNodeIds, @Field(5) boolean isDelayed)
+    @Field(1) int kibPerSecond,
+    @Field(2) int partition,
+    @Field(4) List<String> unreachableNodeIds,
+    @Field(5) boolean isDelayed)
     implements Message {
   public DeclareLoad(int kibPerSecond, int partition, List<String> unreachableNodeIds) {
     this(kibPerSecond, partition, unreachableNodeIds, /* isDelayed= */ false);

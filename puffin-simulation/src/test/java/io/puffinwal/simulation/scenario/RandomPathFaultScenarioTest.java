@@ -73,14 +73,20 @@ class RandomPathFaultScenarioTest extends SaturatedVoterScenario {
     runMillis(MAX_RECOVERY_MILLIS);
     long settledMoveCount = countWriterMoves();
 
-    assertThat(measureWorstMedianMillis(3000)).as("median: %s", faults).isLessThan(MAX_MEDIAN_MILLIS);
+    assertThat(measureWorstMedianMillis(3000))
+        .as("median: %s", faults)
+        .isLessThan(MAX_MEDIAN_MILLIS);
     assertThat(settledMoveCount - initialMoveCount)
         .as("moves: %s", faults)
         .isLessThanOrEqualTo(2 * CLIENT_COUNT);
-    assertThat(countWriterMoves() - settledMoveCount).as("late moves: %s", faults).isLessThanOrEqualTo(2);
+    assertThat(countWriterMoves() - settledMoveCount)
+        .as("late moves: %s", faults)
+        .isLessThanOrEqualTo(2);
     healTasks.forEach(Runnable::run);
     runMillis(4000);
-    assertThat(measureWorstMedianMillis(1000)).as("healed: %s", faults).isLessThan(MAX_MEDIAN_MILLIS);
+    assertThat(measureWorstMedianMillis(1000))
+        .as("healed: %s", faults)
+        .isLessThan(MAX_MEDIAN_MILLIS);
   }
 
   /** The controller may have replaced the previous round's faulty nodes. */

@@ -131,7 +131,8 @@ class FaultyClientTest {
 
     RawClient writer = new RawClient(node, "writer");
     writer.sendRequest(2, new DeclareLoad(1, 0));
-    assertThat(writer.getLastResponse()).isEqualTo(new NodeLoad(0, 0, false, NodeLoad.NO_LIMIT, 0, 0));
+    assertThat(writer.getLastResponse())
+        .isEqualTo(new NodeLoad(0, 0, false, NodeLoad.NO_LIMIT, 0, 0));
   }
 
   @Test

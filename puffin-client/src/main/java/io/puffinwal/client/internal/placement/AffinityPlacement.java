@@ -182,18 +182,16 @@ public final class AffinityPlacement implements Placement, Watcher {
       declareLoad();
     }
     rules.recordRestart(isVoterRestarting(), tick);
-    boolean isDelayed = recordDelays();
+    boolean isRecoveryDue = (recordDelays() || isOverloaded()) && tick >= nextRetryTick;
     boolean isDue =
-        tick >= nextPollTick
-            || (tick >= nextDegradedPollTick && findSustainedZones() != 0)
-            || (tick >= nextRetryTick && (isDelayed || isOverloaded()));
-    if (isDue && !isPolling && hasWriters()) {
+        tick >= nextPollTick || (tick >= nextDegradedPollTick && findSustainedZones() != 0);
+    if ((isRecoveryDue || isDue) && !isPolling && hasWriters()) {
       isPolling = true;
       // Processes that start together tick together, and would all choose the same idle nodes.
+      long maxJitterNanos = NodeChannel.TICK.toNanos() / (isRecoveryDue ? 4 : 1);
       cluster
           .getLoop()
-          .schedule(
-              cluster.getLoop().getRandom().nextLong(NodeChannel.TICK.toNanos()), this::startPoll);
+          .schedule(cluster.getLoop().getRandom().nextLong(maxJitterNanos), this::startPoll);
     }
   }
 
@@ -225,6 +223,9 @@ public final class AffinityPlacement implements Placement, Watcher {
             .summaryStatistics();
     if (previous.getCount() == 0) {
       return;
+    }
+    if (!declaredNodeIds.containsAll(listLoadedNodes())) {
+      declareLoad();
     }
     if (incarnations.getCount() > previous.getCount()) {
       pollBackoff.resetDelay();
@@ -390,7 +391,9 @@ public final class AffinityPlacement implements Placement, Watcher {
     return isDue;
   }
 
-  /** A delay that all voters share may be this writer's own, so it counts as far as pings show it. */
+  /**
+   * A delay that all voters share may be this writer's own, so it counts as far as pings show it.
+   */
   private void handlePoll(LoadPoll poll) {
     loadByDeclaredNodeId.putAll(poll.getLoads());
     loadByDeclaredNodeId.keySet().retainAll(declaredNodeIds);
@@ -421,8 +424,8 @@ public final class AffinityPlacement implements Placement, Watcher {
             voters,
             findSustainedZones(),
             isUsable(preferredPartition),
- isOverloaded(),
- pathBudget.getRecentMoveCount(),
+            isOverloaded(),
+            pathBudget.getRecentMoveCount(),
             getOwnKibPerSecond());
     nextPollTick = drawTick(pollBackoff);
     new MoveSearch(cluster, rules, memory, origin, poll, new SearchOwner(voters)).startAttempt();
@@ -450,8 +453,7 @@ public final class AffinityPlacement implements Placement, Watcher {
 
     @Override
     public void handleDestination(Destination destination) {
-      if (destination.isForDelay()
-          && listVoters().stream().noneMatch(VoterStatus::isSlow)) {
+      if (destination.isForDelay() && listVoters().stream().noneMatch(VoterStatus::isSlow)) {
         // The delay has ended during the search.
         releaseReservation();
       } else {
@@ -466,8 +468,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     public void handleNoDestination(SortedMap<String, Obstacle> obstacles) {
       releaseReservation();
       boolean isNeeded =
-          voters.stream().anyMatch(VoterStatus::isSlow)
-              || !isUsable(preferredPartition);
+          voters.stream().anyMatch(VoterStatus::isSlow) || !isUsable(preferredPartition);
       if (isNeeded && isStayLogDue()) {
         LOG.info(
             "Staying for lack of a destination: partition={} voters={} obstacles={}",
@@ -475,7 +476,9 @@ public final class AffinityPlacement implements Placement, Watcher {
             voters,
             obstacles);
       }
-      nextRetryTick = drawTick(retryBackoff);
+      if (isNeeded || isOverloaded()) {
+        nextRetryTick = drawTick(retryBackoff);
+      }
       finishSearch();
     }
 
@@ -577,7 +580,10 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private DeclareLoad createDeclaration(String nodeId) {
     return new DeclareLoad(
-        declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0, declaredPartition, List.of(), delayedNodeIds.contains(nodeId));
+        declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0,
+        declaredPartition,
+        List.of(),
+        delayedNodeIds.contains(nodeId));
   }
 
   private List<String> listDelayedNodes() {
@@ -587,7 +593,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     return listVoters().stream()
         .filter(voter -> voter.state() != State.FAILED && delays.hasFreshSample(voter.nodeId()))
         .filter(voter -> voter.path().delayNanos() > 0)
-.filter(voter -> voter.path().isStanding() && !voter.path().isShared())
+        .filter(voter -> voter.path().isStanding() && !voter.path().isShared())
         .map(VoterStatus::nodeId)
         .toList();
   }

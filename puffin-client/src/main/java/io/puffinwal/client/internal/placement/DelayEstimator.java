@@ -5,7 +5,6 @@ import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.runtime.rpc.NodeChannel;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -18,9 +17,9 @@ import java.util.Map;
  * <p>A voter's <em>delay</em> has two parts. The first is measured against the other voters, and is
  * the greater of its <em>quorum wait</em>, the time that commits wait for it after the first
  * acknowledgement, and its <em>lag</em>, the whole ticks by which it trails even if no commit
- * waits. The second, <em>shared</em> part is the rise of the time to the first acknowledgement.
- * The distance to the voter's zone is no delay. A
- * pause of this process looks the same, so a delay counts only above that of this event loop.
+ * waits. The second, <em>shared</em> part is the rise of the time to the first acknowledgement. The
+ * distance to the voter's zone is no delay. A pause of this process looks the same, so a delay
+ * counts only above that of this event loop.
  */
 public final class DelayEstimator implements Watcher {
   /** Only ticks with a commit have a sample, so one stall of any length affects at most two. */

@@ -173,12 +173,14 @@ final class DestinationFilter {
         path.latencyNanos() - latencyNanos - Math.max(0, pauseNanos) / PEAK_TO_MEAN_DIVISOR;
     long minGainNanos = Math.max(PathDelay.MIN_NANOS, (SLOWNESS_FACTOR - 1) * latencyNanos);
     return (path.delayNanos() > 0 && gainNanos >= minGainNanos)
-        || PAUSE_FACTOR * TimeUnit.MICROSECONDS.toNanos(load.peakQueueDelayMicros()) < voter.queueDelayNanos();
+        || PAUSE_FACTOR * TimeUnit.MICROSECONDS.toNanos(load.peakQueueDelayMicros())
+            < voter.queueDelayNanos();
   }
 
   /**
-   * A limit may be outdated, so it never keeps a writer that falls behind from evening out the load,
-   * or from a first trial. Below feature level 7, a node may send a limit that it has not measured.
+   * A limit may be outdated, so it never keeps a writer that falls behind from evening out the
+   * load, or from a first trial. Below feature level 7, a node may send a limit that it has not
+   * measured.
    */
   private boolean exceedsAdmissionLimit(NodeLoad load, VoterStatus voter) {
     NodeLoad source = loadByNodeId.get(voter.nodeId());

@@ -34,8 +34,8 @@ final class LoadPoll {
   }
 
   /**
-   * Polls those of {@code nodeIds} that are responsive and pass {@code isAwaited}, and completes during the call if there is
-   * none.
+   * Polls those of {@code nodeIds} that are responsive and pass {@code isAwaited}, and completes
+   * during the call if there is none.
    *
    * @param requestByNodeId returns the load that this client declares to a node
    */
@@ -50,7 +50,8 @@ final class LoadPoll {
     for (String nodeId : nodeIds) {
       CallChannel channel = cluster.getCallChannel(nodeId);
       // Appends are never forwarded, so a node that answers only through a forwarder is of no use.
-      if (isAwaited.test(nodeId) && cluster.getChannel(nodeId, TrafficClass.CONTROL).isResponsive()) {
+      if (isAwaited.test(nodeId)
+          && cluster.getChannel(nodeId, TrafficClass.CONTROL).isResponsive()) {
         poll.pendingCount++;
         channel.request(
             requestByNodeId.apply(nodeId),

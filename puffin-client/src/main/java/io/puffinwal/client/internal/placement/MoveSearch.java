@@ -234,7 +234,8 @@ final class MoveSearch {
         nodeId ->
             Math.max(
                 probeNanosByNodeId.getOrDefault(nodeId, 0L),
-                memory.getLatencyNanos(nodeId, purpose != Purpose.BALANCING || origin.isOverloaded, tick)));
+                memory.getLatencyNanos(
+                    nodeId, purpose != Purpose.BALANCING || origin.isOverloaded, tick)));
   }
 
   private Map<String, NodeLoad> selectUsableLoads(DestinationFilter filter, Purpose purpose) {
@@ -254,7 +255,8 @@ final class MoveSearch {
   private boolean isInSlowZone(String nodeId) {
     return !isVoter(nodeId)
         && cluster.getState().nodes().containsKey(nodeId)
-        && (!origin.hasQuorum || origin.voters.get(cluster.getState().getZoneIndex(nodeId)).isSlow());
+        && (!origin.hasQuorum
+            || origin.voters.get(cluster.getState().getZoneIndex(nodeId)).isSlow());
   }
 
   private boolean hasAlternative(int zoneIndex, Map<String, NodeLoad> usableLoads) {

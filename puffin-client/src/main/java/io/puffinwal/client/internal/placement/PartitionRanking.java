@@ -50,7 +50,11 @@ final class PartitionRanking {
   }
 
   /** Adds {@code surchargeByNodeId}, in KiB/s, to the nodes' costs. */
-  PartitionRanking(ClusterState state, Map<String, NodeLoad> loadByNodeId, long ownKibPerSecond, Map<String, Long> surchargeByNodeId) {
+  PartitionRanking(
+      ClusterState state,
+      Map<String, NodeLoad> loadByNodeId,
+      long ownKibPerSecond,
+      Map<String, Long> surchargeByNodeId) {
     this.surchargeByNodeId = surchargeByNodeId;
     this.state = state;
     this.loadByNodeId = loadByNodeId;
