@@ -107,6 +107,10 @@ public final class AffinityPlacement implements Placement, Watcher {
   private long lastMoveTick;
   private long nextPollTick;
   private long nextDegradedPollTick;
+
+  /** The zones that the last search knew to be degraded. A further one starts the next. */
+  private int searchedZones;
+
   private long nextRetryTick;
   private long nextStayLogTick;
   private int nextPollPercent = SpaceLimits.LOW_SPACE_PERCENT;
@@ -182,9 +186,17 @@ public final class AffinityPlacement implements Placement, Watcher {
       declareLoad();
     }
     rules.recordRestart(isVoterRestarting(), tick);
-    boolean isRecoveryDue = (recordDelays() || isOverloaded()) && tick >= nextRetryTick;
+    int sustainedZones = findSustainedZones();
+    searchedZones &= sustainedZones;
+    boolean needsRecovery =
+        recordDelays()
+            || isOverloaded()
+            || (sustainedZones != 0 && !isUsable(preferredPartition));
+    boolean isRecoveryDue = needsRecovery && tick >= nextRetryTick;
     boolean isDue =
-        tick >= nextPollTick || (tick >= nextDegradedPollTick && findSustainedZones() != 0);
+        tick >= nextPollTick
+            || sustainedZones != searchedZones
+            || (sustainedZones != 0 && tick >= nextDegradedPollTick);
     if ((isRecoveryDue || isDue) && !isPolling && hasWriters()) {
       isPolling = true;
       // Processes that start together tick together, and would all choose the same idle nodes.
@@ -370,7 +382,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     memory.recordTick(hasDelay, cluster.getTick());
     pathBudget.recordTick(hasDelay);
     pauseBudget.recordTick(hasPauses);
-    if (!hasDelay && !hasPauses) {
+    if (!hasDelay && !hasPauses && isUsable(preferredPartition)) {
       retryBackoff.resetDelay();
     }
     return pathBudget.isExhausted() || pauseBudget.isExhausted();
@@ -418,11 +430,12 @@ public final class AffinityPlacement implements Placement, Watcher {
                     voter.limitLatency(
                         probeNanosByNodeId.getOrDefault(voter.nodeId(), Long.MAX_VALUE)))
             .toList();
+    searchedZones = findSustainedZones();
     MoveSearch.Origin origin =
         new MoveSearch.Origin(
             preferredPartition,
             voters,
-            findSustainedZones(),
+            searchedZones,
             isUsable(preferredPartition),
             isOverloaded(),
             pathBudget.getRecentMoveCount(),
@@ -468,7 +481,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     public void handleNoDestination(SortedMap<String, Obstacle> obstacles) {
       releaseReservation();
       boolean isNeeded =
-          voters.stream().anyMatch(VoterStatus::isSlow) || !isUsable(preferredPartition);
+          voters.stream().anyMatch(VoterStatus::isSlow) || (searchedZones != 0 && !isUsable(preferredPartition));
       if (isNeeded && isStayLogDue()) {
         LOG.info(
             "Staying for lack of a destination: partition={} voters={} obstacles={}",
