@@ -189,9 +189,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     int sustainedZones = findSustainedZones();
     searchedZones &= sustainedZones;
     boolean needsRecovery =
-        recordDelays()
-            || isOverloaded()
-            || (sustainedZones != 0 && !isUsable(preferredPartition));
+        recordDelays() || isOverloaded() || (sustainedZones != 0 && !isUsable(preferredPartition));
     boolean isRecoveryDue = needsRecovery && tick >= nextRetryTick;
     boolean isDue =
         tick >= nextPollTick
@@ -481,7 +479,8 @@ public final class AffinityPlacement implements Placement, Watcher {
     public void handleNoDestination(SortedMap<String, Obstacle> obstacles) {
       releaseReservation();
       boolean isNeeded =
-          voters.stream().anyMatch(VoterStatus::isSlow) || (searchedZones != 0 && !isUsable(preferredPartition));
+          voters.stream().anyMatch(VoterStatus::isSlow)
+              || (searchedZones != 0 && !isUsable(preferredPartition));
       if (isNeeded && isStayLogDue()) {
         LOG.info(
             "Staying for lack of a destination: partition={} voters={} obstacles={}",

@@ -2,9 +2,13 @@ package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.internal.append.MoveCause;
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.cluster.VoterRoute;
 import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.runtime.rpc.CallChannel;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -56,6 +60,29 @@ final class MoveControl {
         cause == MoveCause.PLACEMENT ? MAX_CONCURRENT_MOVE_COUNT : MAX_URGENT_MOVE_COUNT;
     return rollingScopes.size() < maxMoveCount
         && (cause == MoveCause.UNREACHABLE_QUORUM || segmentCount < MAX_SEGMENTS_FOR_MOVE);
+  }
+
+  /**
+   * Returns true if the metadata log has a quorum for a roll from {@code partition}. A slow voter
+   * is often unresponsive for a moment, and counts if the log's appends wait for it anyway.
+   */
+  boolean canCommitEntry(QuorumLogId metadataLogId, int partition, MoveCause cause) {
+    VoterRoute<CallChannel> metadataRoute = cluster.getCallRoute(metadataLogId.partition());
+    int zones = metadataRoute.getResponsiveZones();
+    if (cause == MoveCause.SLOW_QUORUM) {
+      Route appendRoute = cluster.getAppendRoute(partition);
+      for (int zoneIndex = 0; zoneIndex < appendRoute.getZoneCount(); zoneIndex++) {
+        NodeChannel appendChannel = appendRoute.getChannel(zoneIndex);
+        CallChannel callChannel = metadataRoute.getChannel(zoneIndex);
+        if (appendChannel != null
+            && callChannel != null
+            && appendChannel.isConnected()
+            && appendChannel.getNodeId().equals(callChannel.getNodeId())) {
+          zones |= 1 << zoneIndex;
+        }
+      }
+    }
+    return metadataRoute.isQuorum(zones);
   }
 
   /** Counts the roll of the writer that owns {@code scope} against the limit. */

@@ -277,7 +277,7 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
     int segmentCount = metadataLog.getCommittedEntry().segments().size();
     if (destination == partition
         || !(needsRecovery || context.moves().permitsRoll(cause, segmentCount))
-        || !cluster.getCallRoute(metadataLogId.partition()).hasResponsiveQuorum()) {
+        || !context.moves().canCommitEntry(metadataLogId, partition, cause)) {
       return false;
     }
     // An idle log's next append then needs no handshake.
