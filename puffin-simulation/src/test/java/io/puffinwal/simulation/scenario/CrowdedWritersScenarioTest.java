@@ -56,11 +56,7 @@ class CrowdedWritersScenarioTest extends AffinityScenario {
     assertThat(measureGoodputRatio(DISK_BYTES_PER_SECOND)).isGreaterThan(MIN_GOODPUT_RATIO);
   }
 
-  @Test
-  @ExtendWith(FirstSeedResolver.class)
-  @ExpectedToFail(
-      value = "KI-380: a writer excludes a node for up to 60 s after leaving it for a delay",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(1)
   void writersReturnToIdleNodesWhoseDelayHasEnded() {
     startLightLoad();
     delayEachNodeUntilUnused();
