@@ -18,7 +18,7 @@ A node receives 100 MB/s in 3,900 frames/s. These unit costs are from the profil
 | Indexing 100,000 records | 0.06 |
 | 1,000 commits: 50 us on the journal thread, and about 25 on the loop | 0.08 |
 
-That is 0.4 cores, or 12 us per record. The machines of the full-size runs are about 1.7 times slower per operation, so their floor is near 20 us.
+That is 0.4 cores, or 12 us per record. It omits sleeping, polling and all background work.
 
 One node had its own core of a shared machine, with TLS, four writer processes, 48,000 records/s on 1,600 logs, tails, truncations and takeovers. It had 3,000 frames/s, but far fewer than 200 connections.
 Its loop took 33% of a core, its journal thread 13%, its compilers 9% (35 s after the start), and its collector 2%.
