@@ -117,12 +117,11 @@ public final class CallbackPool implements Executor {
   }
 
   /**
-   * The queue must not be empty. The latest thread gets {@link #MAX_WAIT_NANOS} to shorten it.
-   * Until that thread has started, the CPUs are busy, and a further one would wait for them too.
+   * The queue must not be empty. The latest thread gets {@link #MAX_WAIT_NANOS} to shorten it, even
+   * if it has not started: it may wait for a whole time slice while another CPU is idle.
    */
   private boolean needsRunner(long nowNanos) {
     return activeRunners.size() < maxThreadCount
-        && (activeRunners.isEmpty() || activeRunners.get(activeRunners.size() - 1).thread != null)
         && nowNanos - tasks.element().submitNanos() >= MAX_WAIT_NANOS
         && nowNanos - lastRunnerNanos >= MAX_WAIT_NANOS;
   }
