@@ -1,3 +1,5 @@
+Superseded in part by [measured-placement](measured-placement.md): writers no longer estimate a node's capacity.
+
 # Writers crowd onto one node per zone under a disk overload
 
 Topic: capacity. Date: 2027-01-10. Result: KI-380 and KI-381 are reproduced in the simulator and stay open. Writers avoid a node for up to 60 s after leaving it, and the controller's verdict can precede the saturation probe.

@@ -1,3 +1,5 @@
+Superseded in part by [measured-placement](measured-placement.md): writers no longer estimate a node's capacity.
+
 # Writers stay on a saturated voter during a zone outage
 
 Topic: capacity. Date: 2027-01-10. Result: Three rules of the placement each block the move. KI-470 is open.

@@ -30,6 +30,7 @@ class CrowdedWritersScenarioTest extends AffinityScenario {
   private static final int CLIENT_COUNT = 6;
   private static final int OVERLOAD_FACTOR = 3;
   private static final int OVERLOAD_SECONDS = 8;
+  private static final int SPREADING_SECONDS = 4;
   private static final int PAYLOAD_BYTES = 16 << 10;
   private static final int MAX_PENDING_APPENDS_PER_LOG = 32;
   private static final int DISK_BYTES_PER_SECOND = 15_000_000;
@@ -52,16 +53,34 @@ class CrowdedWritersScenarioTest extends AffinityScenario {
   @RepeatedTest(1)
   void evenlyPlacedWritersKeepTheirGoodput() {
     startLightLoad();
+    startOverload(DISK_BYTES_PER_SECOND);
 
-    assertThat(measureGoodputRatio(DISK_BYTES_PER_SECOND)).isGreaterThan(MIN_GOODPUT_RATIO);
+    assertThat(measureGoodputRatio(OVERLOAD_SECONDS)).isGreaterThan(MIN_GOODPUT_RATIO);
   }
 
-  @RepeatedTest(1)
+  @RepeatedTest(2)
   void writersReturnToIdleNodesWhoseDelayHasEnded() {
     startLightLoad();
     delayEachNodeUntilUnused();
+    startOverload(DISK_BYTES_PER_SECOND);
+    runMillis(SPREADING_SECONDS * 1000);
 
-    assertThat(measureGoodputRatio(DISK_BYTES_PER_SECOND)).isGreaterThan(MIN_GOODPUT_RATIO);
+    assertThat(measureGoodputRatio(OVERLOAD_SECONDS)).isGreaterThan(MIN_GOODPUT_RATIO);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "KI-380: a move waits for the records in flight on the overloaded nodes",
+      withExceptions = KnownIssue.Reproduced.class)
+  void crowdedWritersKeepTheirGoodputWhileTheySpread() {
+    startLightLoad();
+    delayEachNodeUntilUnused();
+    startOverload(DISK_BYTES_PER_SECOND);
+
+    double goodputRatio = measureGoodputRatio(WINDOW_SECONDS);
+
+    KnownIssue.assertFixed(() -> assertThat(goodputRatio).isGreaterThan(MIN_GOODPUT_RATIO));
   }
 
   @RepeatedTest(1)
@@ -105,7 +124,7 @@ class CrowdedWritersScenarioTest extends AffinityScenario {
     runOverload(LOW_DISK_BYTES_PER_SECOND);
 
     List<Long> committedBytes = new ArrayList<>();
-    for (int second = 0; second <= 12; second++) {
+    for (int second = 0; second <= 18; second++) {
       committedBytes.add(sumCommittedBytes());
       runMillis(1000);
     }
@@ -149,21 +168,25 @@ class CrowdedWritersScenarioTest extends AffinityScenario {
   }
 
   /** Returns the committed payload rate under overload, divided by one zone's disk bandwidth. */
-  private double measureGoodputRatio(int diskBytesPerSecond) {
+  private double measureGoodputRatio(int seconds) {
     long startBytes = sumCommittedBytes();
-    runOverload(diskBytesPerSecond);
+    runMillis(seconds * 1000L);
     return (double) (sumCommittedBytes() - startBytes)
-        / OVERLOAD_SECONDS
-        / (NODES_PER_ZONE * diskBytesPerSecond);
+        / seconds
+        / (NODES_PER_ZONE * DISK_BYTES_PER_SECOND);
   }
 
   private void runOverload(int diskBytesPerSecond) {
+    startOverload(diskBytesPerSecond);
+    runMillis(OVERLOAD_SECONDS * 1000);
+  }
+
+  private void startOverload(int diskBytesPerSecond) {
     cluster.listNodes().forEach(node -> node.getDisk().setBytesPerSecond(diskBytesPerSecond));
     long clientBytesPerSecond =
         (long) OVERLOAD_FACTOR * NODES_PER_ZONE * diskBytesPerSecond / CLIENT_COUNT;
     Duration appendInterval = Duration.ofSeconds(PAYLOAD_BYTES).dividedBy(clientBytesPerSecond);
     clients.forEach(client -> startHeavyLoad(client, appendInterval));
-    runMillis(OVERLOAD_SECONDS * 1000);
   }
 
   /** The truncations keep the nodes from rewriting records, which would halve the goodput. */
