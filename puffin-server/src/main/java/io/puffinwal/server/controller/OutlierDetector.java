@@ -35,7 +35,7 @@ final class OutlierDetector {
   private static final long RATE_SETTLING_TICKS =
       ControllerSettings.toTicks(Duration.ofMillis(1500));
 
-  /** A node's latency shows its recovery only if it writes this share of the nodes' mean rate. */
+  /** A node's latency is comparable to that at another write rate only from this share of it. */
   private static final double MIN_LOAD_SHARE = 0.5;
 
   /**
@@ -161,7 +161,8 @@ final class OutlierDetector {
       history.recentLagEndTick = tick + settings.getRecentSlownessTicks();
     }
     boolean isSustained = history.slowTicks == sustainedTicks;
-    boolean isOutlier = severity > 1 && severity >= computeRequiredSeverity(nodeId);
+    boolean isOutlier =
+        severity > 1 && severity >= computeRequiredSeverity(nodeId) && !isTypicalOfItsLoad(report);
     if (isDiskSlow) {
       history.slowDiskEndTick = tick + sustainedTicks;
     }
@@ -217,6 +218,23 @@ final class OutlierDetector {
     return otherCount < reports.size() / NODES_PER_DOUBLING
         ? 1
         : 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, otherCount);
+  }
+
+  /**
+   * Returns true if other nodes have at least half of its load, and none of them is much faster.
+   * Idle nodes can set the median, but do not show what a substitute would do under that load.
+   */
+  private boolean isTypicalOfItsLoad(NodeReport own) {
+    long[] latencies =
+        reports.values().stream()
+            .filter(
+                report ->
+                    report.writtenBytesPerSecond() >= MIN_LOAD_SHARE * own.writtenBytesPerSecond())
+            .mapToLong(NodeReport::latencyMicros)
+            .sorted()
+            .toArray();
+    // The array includes own.
+    return latencies.length > 1 && MEDIAN_FACTOR * latencies[0] >= own.latencyMicros();
   }
 
   /** Otherwise its load may explain its latency, however idle the other nodes are. */

@@ -42,6 +42,9 @@ public final class NodeReporter {
   /** A read also waits behind the writes of a saturated disk, which extends the timeout to 80 s. */
   private static final double SATURATED_SAMPLE_WEIGHT = 1.0 / 8;
 
+  /** The default latency below which no disk counts as slow. */
+  private static final long SLOW_SYNC_NANOS = Duration.ofMillis(10).toNanos();
+
   /** An idle disk is written this often, because joins depend on it too. */
   private static final int MAX_IDLE_SAMPLE_COUNT = 10;
 
@@ -170,6 +173,17 @@ public final class NodeReporter {
         });
   }
 
+  /**
+   * A commit that spans a pause of the process is a slow sample. Without later ones, it would delay
+   * the node's return until it expires.
+   */
+  private boolean needsLatencySamples(ClusterState state) {
+    NodeInfo.Condition condition = state.getNode(store.getNodeId()).condition();
+    return condition == NodeInfo.Condition.SLOW
+        || (condition == NodeInfo.Condition.DOWN
+            && signal.computeRecentSyncNanos() > SLOW_SYNC_NANOS);
+  }
+
   private void sampleStore() {
     StoreStatistics statistics = store.getStatistics();
     ClusterState state = stateStore.getState();
@@ -193,9 +207,7 @@ public final class NodeReporter {
     // A spare or replaced node has no load, and would look healthy without measurements.
     if (statistics.syncCount() == lastStatistics.syncCount()
         && !store.isFull()
-        && (isStateWriteLate
-            || isDiskStalled()
-            || state.getNode(store.getNodeId()).condition() == NodeInfo.Condition.SLOW)) {
+        && (isStateWriteLate || isDiskStalled() || needsLatencySamples(state))) {
       store.probeDisk();
     }
     boolean isIdle =

@@ -43,6 +43,31 @@ class OverloadedClusterScenarioTest extends Scenario {
         .isTrue();
   }
 
+  @RepeatedTest(2)
+  void idleNodeIsHealthySoonAfterASlowCommitAndAPause() {
+    expectsProgress = false;
+    startCluster(createSettings(2).withPartitionCount(1));
+    SimulatedWriter writer = openWriter();
+    // The voters' commits set the median latency.
+    writer
+        .getClient()
+        .getProcess()
+        .schedulePeriodically(Duration.ofMillis(50), () -> writer.appendRecord(16));
+    runMillis(10_000);
+    SimulatedNode node = getSpare(ZONE_A);
+    node.setDiskLatency(Duration.ofMillis(400));
+    node.getStore().probeDisk();
+    runMillis(450);
+    node.getProcess().pause();
+    node.restoreDiskLatency();
+    runMillis(3000);
+    assertThat(countDownNodes()).isOne();
+
+    node.getProcess().resume();
+
+    assertThat(scheduler.runUntil(() -> countDownNodes() == 0, Duration.ofSeconds(2))).isTrue();
+  }
+
   @RepeatedTest(1)
   void backlogDrainsAfterANodeDiesUnderLoadWhileAZoneIsDown() {
     expectsProgress = false;
