@@ -57,6 +57,9 @@ The short deferrals were 2,200 parks a second, each followed by a poll. Omitting
 **Not built: control connections on a socket thread, or several loops.** After the yield, a push delays an acknowledgement by at most one write. A thread would take about 0.1 core off a full-size loop, or half of that with coalesced standbys, and add a wake-up per iteration.
 [Receive threads](receive-threads.md) cost half as much CPU time again for that reason. `SocketThread` also has no frame reservations or control budget.
 
+Closed loops show no clear change. In three alternating runs of 4 s on four busy cores, with that day's other changes, `single-append` had medians of 0.52, 0.40 and 0.42 ms in 0.4.0, and now 0.37, 0.46 and 0.41.
+`hot-log` had 89,000, 74,000 and 79,000 records/s, and now **53,000**, 86,000 and 80,000.
+
 ## Records were written twice
 
 With 32 GiB of memory and a capacity of 20 GiB, the memory tier was 5 GiB, and sorting started at a quarter of the spare space, after about 33 s. With a large disk it started after 55 s. The customer truncates after 60 s.
