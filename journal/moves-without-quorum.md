@@ -76,7 +76,7 @@ bench/run-scenario custom --nodes-per-zone 2 --node-capacity 256MiB --logs 100 -
   --set takeovers.rate=0 --fault pause:a@2+10 --fault slow-sockets:b@1+10 --fault narrow-node:busiest-b@4+6
 ```
 
-On four cores of a busy machine, the worst second's p99 was 1.07, 1.11 and 1.12 s, and 0.95 s with three nodes per zone. The latency was normal two seconds after the cap began. One earlier run without this change had stalled for 4.4 s.
+On four cores of a busy machine, the worst second's p99 was 1.07, 1.11 and 1.12 s, and 0.95 s with three nodes per zone. The latency was normal two seconds after the cap began. One earlier run without this change had stalled for 4.4 s. With the placement by measured latency too, one run had 0.87 s.
 
 Wrong guess: a saturated path would only need the faster drain. In an instrumented run, the capped append connection acknowledged nothing for seconds, while small calls still passed, so all 100 logs left by recovery.
 The detection took 0.55 s, and the recoveries 0.5 s. They copy the uncommitted tails through the capped link, beside the abandoned frames in its send queue.
@@ -91,3 +91,5 @@ Appends have no timeout either. The generator does shed a record that has waited
 `MoveByRecoveryScenarioTest`, `SlowQuorumMoveScenarioTest`, `UnreachableVoterScenarioTest` and `UnreachablePartitionScenarioTest`.
 The simulator has the fault `CLIENT_VOTER_PARTITION`, and counts the path `LOG_MOVED_BY_RECOVERY`. With the fault alone, 2 of 196 seeds reached it, because most clusters have no other partition to move to.
 With the seed profile `MOVES`, which 5% of the seeds and `--faults CLIENT_VOTER_PARTITION` use, 160 of 1,000 did. The first seeds also found the probe below feature level 6.
+
+On the final design, 1,800 fresh seeds with that fault and the 8,000 fixed ones had no violation. 255 and 93 of them reached the path.
