@@ -41,7 +41,7 @@ class CrowdedWritersScenarioTest extends AffinityScenario {
   /** Evenly placed writers commit payloads at about 94% of the disks' bandwidth. */
   private static final double MIN_GOODPUT_RATIO = 0.9 * 0.94;
 
-  private static final int WINDOW_SECONDS = 3;
+  private static final int WINDOW_SECONDS = 2;
 
   /** Sorted runs write each retained record twice, so an even share of appends would be 0.47. */
   private static final double MIN_WINDOW_RATIO = 0.4;
@@ -78,7 +78,7 @@ class CrowdedWritersScenarioTest extends AffinityScenario {
     delayEachNodeUntilUnused();
     startOverload(DISK_BYTES_PER_SECOND);
 
-    double goodputRatio = measureGoodputRatio(WINDOW_SECONDS);
+    double goodputRatio = measureGoodputRatio(SPREADING_SECONDS - 1);
 
     KnownIssue.assertFixed(() -> assertThat(goodputRatio).isGreaterThan(MIN_GOODPUT_RATIO));
   }

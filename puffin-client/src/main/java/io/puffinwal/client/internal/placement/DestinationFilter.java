@@ -188,7 +188,10 @@ final class DestinationFilter {
     boolean evensOutLoad = source == null || kibPerSecond < source.otherKibPerSecond();
     boolean isWaived =
         purpose == Purpose.LAST_RESORT
-            ? evensOutLoad || isSevere(voter) || origin.recentMoveCount() < MAX_TRIAL_MOVE_COUNT
+            ? evensOutLoad
+                || !origin.hasQuorum()
+                || isSevere(voter)
+                || origin.recentMoveCount() < MAX_TRIAL_MOVE_COUNT
             : evensOutLoad && origin.isOverloaded();
     return state.featureLevel() >= Release.RELEASE_041_FEATURE_LEVEL
         && kibPerSecond > load.maxKibPerSecond()
