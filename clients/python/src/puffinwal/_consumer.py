@@ -8,12 +8,17 @@ from typing import Any, Self, cast
 
 from puffinwal import gateway_pb2 as pb
 from puffinwal._futures import ClientFuture, join_futures, transform_future
-from puffinwal._records import ConsumerEvent, LogPage, SlotAssigned, SlotRevoked, decode_event
+from puffinwal._records import ConsumerEvent, LogPage, LogRecord, SlotAssigned, SlotRevoked, decode_event
 from puffinwal._rpc import Connection
 from puffinwal._stream import Stream
 
 # With names of 255 bytes, a request with this many cursors is within the gateway's limit.
 _MAX_CURSOR_COUNT = 10_000
+
+
+def _get_commit_order(record: LogRecord | pb.ProcessedRecord) -> tuple[int, int]:
+    """A replacement follows every lost record, whatever its sequence."""
+    return max(0, record.history_number), record.sequence
 
 
 def _limit_wait(source: Future[Any], max_wait: float) -> Future[None]:
@@ -94,12 +99,15 @@ class ConsumeStream(Stream):
         for page in events:
             if isinstance(page, LogPage) and page.records:
                 record = page.records[-1]
-                if page.log_name not in last_records or last_records[page.log_name].sequence < record.sequence:
+                last = last_records.get(page.log_name)
+                if last is None or _get_commit_order(last) < _get_commit_order(record):
                     last_records[page.log_name] = pb.ProcessedRecord(
                         log_name=page.log_name,
                         sequence=record.sequence,
                         batch_index=record.batch_index,
                         batch_size=record.batch_size,
+                        epoch=record.epoch,
+                        history_number=record.history_number,
                     )
         cursors = list(last_records.values())
         commits = [

@@ -117,6 +117,26 @@ class Reader:
         request = pb.ReadRecordsRequest(log_name=self.log_name, start_sequence=start_sequence, follow=True)
         return PageIterator(self._connection, request)
 
+    def replay_records_after(self, record: LogRecord, end_sequence: int | None = None) -> PageIterator:
+        """Like `replay_records`, from the next record. Raises ClosedError if the log has lost `record`."""
+        request = self._create_request_after(record)
+        request.MergeFrom(pb.ReadRecordsRequest(end_sequence=end_sequence))
+        return PageIterator(self._connection, request)
+
+    def tail_records_after(self, record: LogRecord) -> PageIterator:
+        """Like `tail_records`, from the next record. Raises ClosedError if the log has lost `record`."""
+        request = self._create_request_after(record)
+        request.follow = True
+        return PageIterator(self._connection, request)
+
+    def _create_request_after(self, record: LogRecord) -> pb.ReadRecordsRequest:
+        return pb.ReadRecordsRequest(
+            log_name=self.log_name,
+            start_sequence=record.sequence + 1,
+            previous_epoch=record.epoch,
+            previous_history_number=record.history_number,
+        )
+
     def _start_find_sequence(self, timestamp_millis: int) -> Future[int]:
         request = pb.FindSequenceRequest(log_name=self.log_name, timestamp_millis=timestamp_millis)
         return self._connection.call_unary("FindSequence", request, lambda response: int(response.sequence))

@@ -23,7 +23,11 @@ class LogRange(NamedTuple):
 
 
 class LogRecord(NamedTuple):
-    """A committed record. One that was appended alone has `batch_index` 0 and `batch_size` 1."""
+    """A committed record. One that was appended alone has `batch_index` 0 and `batch_size` 1.
+
+    `history_number` rises within a log after a possible loss, and so distinguishes a lost record from its replacement.
+    It is -1 for a record that was not read from a log.
+    """
 
     sequence: int
     epoch: int
@@ -31,6 +35,7 @@ class LogRecord(NamedTuple):
     timestamp_millis: int
     batch_index: int
     batch_size: int
+    history_number: int = -1
 
 
 class LogPage(NamedTuple):
@@ -101,7 +106,15 @@ ConsumerEvent = LogPage | SlotAssigned | SlotRevoked | SlotProgress | LogChange
 
 def decode_page(page: pb.LogPage) -> LogPage:
     records = [
-        LogRecord(item.sequence, item.epoch, item.payload, item.timestamp_millis, item.batch_index, item.batch_size)
+        LogRecord(
+            item.sequence,
+            item.epoch,
+            item.payload,
+            item.timestamp_millis,
+            item.batch_index,
+            item.batch_size,
+            item.history_number,
+        )
         for item in page.records
     ]
     return LogPage(page.log_name, records)

@@ -125,6 +125,12 @@ class Reader:
     def tail_records(self, start_sequence: int) -> PageIterator:
         return PageIterator(self._reader.tail_records(start_sequence))
 
+    def replay_records_after(self, record: LogRecord, end_sequence: int | None = None) -> PageIterator:
+        return PageIterator(self._reader.replay_records_after(record, end_sequence))
+
+    def tail_records_after(self, record: LogRecord) -> PageIterator:
+        return PageIterator(self._reader.tail_records_after(record))
+
 
 class Writer:
     def __init__(self, writer: _writer.Writer) -> None:

@@ -79,7 +79,15 @@ public record LogDescription(
       long promisedEpoch,
       long end,
       long commitEnd,
-      long missingRecordCount) {}
+      long missingRecordCount) {
+    /**
+     * Returns true if it is a voter that lacks records of a segment that ends at {@code
+     * endSequence}.
+     */
+    public boolean lacksRecords(long endSequence) {
+      return status == ReplicaStatus.VOTER && (missingRecordCount > 0 || end < endSequence);
+    }
+  }
 
   /** The result of asking a replica for its state. */
   public enum ReplicaStatus {

@@ -21,6 +21,11 @@ import java.util.concurrent.Flow;
  * if that is beyond the requested end. A read starts inside a batch only if the caller passes such
  * a sequence.
  *
+ * <p>A false statement to {@code trust-disks} can lose records, whose sequences are then assigned
+ * again. A read fails with {@link ClosedException} if the log has lost a record that it has
+ * delivered, or the one before its start. A start sequence stands for the record that this client
+ * has seen there, if any. Pass a {@link RecordPosition} for a state that comes from elsewhere.
+ *
  * <p>If {@code onSubscribe} or {@code onNext} throws, the stream ends and {@code onError} receives
  * that exception.
  */
@@ -109,15 +114,13 @@ public interface LogReader {
    * @throws UnsupportedOperationException only in an application's own implementation
    */
   default RecordIterator iterateRecords(long startSequenceInclusive, long endSequenceExclusive) {
-    throw new UnsupportedOperationException(
-        "iterateRecords is not implemented: class=" + getClass().getName());
+    throw createUnsupportedException("iterateRecords");
   }
 
   /**
    * Streams the records from {@code startSequenceInclusive} on, including future ones, which a
    * replica pushes as they commit. Follows takeovers. It waits through outages, including one at
-   * its start, and never completes normally. It fails with {@link ClosedException} if it finds that
-   * a false statement to {@code trust-disks} has lost a delivered record.
+   * its start, and never completes normally.
    */
   Flow.Publisher<List<LogRecord>> tailRecords(long startSequenceInclusive);
 
@@ -127,5 +130,29 @@ public interface LogReader {
    */
   default Flow.Publisher<List<LogRecord>> tailCoalescedRecords(long startSequenceInclusive) {
     return tailRecords(startSequenceInclusive);
+  }
+
+  /**
+   * Like {@link #replayRecords(long, long)}, from the record after {@code start}.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default Flow.Publisher<List<LogRecord>> replayRecordsAfter(
+      RecordPosition start, long endSequenceExclusive) {
+    throw createUnsupportedException("replayRecordsAfter");
+  }
+
+  /**
+   * Like {@link #tailRecords}, from the record after {@code start}.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default Flow.Publisher<List<LogRecord>> tailRecordsAfter(RecordPosition start) {
+    throw createUnsupportedException("tailRecordsAfter");
+  }
+
+  private UnsupportedOperationException createUnsupportedException(String methodName) {
+    return new UnsupportedOperationException(
+        methodName + " is not implemented: class=" + getClass().getName());
   }
 }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param batchIndex its index in the atomic batch that appended it, or 0. {@link #equals} ignores
  *     it
  * @param batchSize the number of records in that batch, or 1. {@link #equals} ignores it
+ * @param historyNumber rises within a log at the first open after a possible loss, so it
+ *     distinguishes a lost record from its replacement. {@link #equals} ignores it
  */
 @SuppressWarnings("ArrayRecordComponent") // Avoids a copy; equals compares content.
 public record LogRecord(
@@ -23,7 +25,22 @@ public record LogRecord(
     byte[] payload,
     long timestampMillis,
     int batchIndex,
-    int batchSize) {
+    int batchSize,
+    long historyNumber) {
+  /** The history number of a record that was not read from a log. */
+  public static final long UNKNOWN_HISTORY = -1;
+
+  /** Creates a record without a history number. */
+  public LogRecord(
+      long sequence,
+      long epoch,
+      byte[] payload,
+      long timestampMillis,
+      int batchIndex,
+      int batchSize) {
+    this(sequence, epoch, payload, timestampMillis, batchIndex, batchSize, UNKNOWN_HISTORY);
+  }
+
   /** Creates a record that was appended alone. */
   public LogRecord(long sequence, long epoch, byte[] payload, long timestampMillis) {
     this(sequence, epoch, payload, timestampMillis, 0, 1);

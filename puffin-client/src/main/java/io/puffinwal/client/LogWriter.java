@@ -88,8 +88,8 @@ public interface LogWriter extends AutoCloseable {
 
   /**
    * Returns false if the log's committed records end before {@code position}, or if another open
-   * has written the last record below it. Only the sequence is compared for a restored record, and
-   * for one whose epoch has expired. Performs no I/O.
+   * has written the last record below it. Only the sequence is compared for a restored record. In a
+   * restored cluster, that includes a record whose epoch has expired. Performs no I/O.
    *
    * @throws UnsupportedOperationException only in an application's own implementation
    */

@@ -97,6 +97,17 @@ public interface PuffinClient extends AutoCloseable {
   }
 
   /**
+   * Like {@link #openStandby}, for a state with the records below {@code start}. The standby fails
+   * with {@link ClosedException} if the log has lost one of them.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default LogStandby openStandbyAfter(
+      String name, RecordPosition start, Consumer<List<LogRecord>> pageHandler) {
+    throw createUnsupportedException("openStandbyAfter");
+  }
+
+  /**
    * Moves logs from their running owner to {@code standbys}, a few at a time, so that the owner
    * writes each log until its turn. In its turn a standby catches up, and then takes over as in
    * {@link LogStandby#takeOverLog(CompletionStage)}. Once a release has failed or timed out, all

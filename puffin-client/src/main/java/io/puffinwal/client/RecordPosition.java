@@ -4,15 +4,26 @@ import java.util.List;
 
 /**
  * Identifies the records of a log below {@code endSequence} by the open that wrote the last of
- * them. Store it with a state that was built from them, and pass it to {@link
- * LogWriter#containsPosition} before that state is used again. A sequence is not enough, because a
- * false statement to {@code trust-disks} can lose records, whose sequences and epochs are then
- * assigned again.
+ * them. Store it with a state that was built from them, and continue the read from it, or pass it
+ * to {@link LogWriter#containsPosition} before that state is used again. A sequence is not enough,
+ * because a false statement to {@code trust-disks} can lose records, whose sequences and epochs are
+ * then assigned again.
  *
  * @param epoch the epoch of the last record, or 0 if it is unknown
  * @param openTimeMillis the Unix time of that epoch's open, or 0 if it is unknown
+ * @param historyNumber that of the last record, or {@link LogRecord#UNKNOWN_HISTORY}
  */
-public record RecordPosition(long endSequence, long epoch, long openTimeMillis) {
+public record RecordPosition(
+    long endSequence, long epoch, long openTimeMillis, long historyNumber) {
+  /** Throws {@link IllegalArgumentException} for a value that no position has. */
+  public RecordPosition {
+    if (endSequence < 0 || epoch < 0 || historyNumber < LogRecord.UNKNOWN_HISTORY) {
+      throw new IllegalArgumentException(
+          "No position has these values: endSequence=%d epoch=%d historyNumber=%d"
+              .formatted(endSequence, epoch, historyNumber));
+    }
+  }
+
   /** A page that knows the open of its last record. Only the client implements it. */
   public interface DatedPage {
     /** Returns the Unix time of that open, or 0 if it is unknown. */
@@ -21,7 +32,7 @@ public record RecordPosition(long endSequence, long epoch, long openTimeMillis) 
 
   /** Returns a position of which only the sequence can be verified. */
   public static RecordPosition ofSequence(long endSequence) {
-    return new RecordPosition(endSequence, 0, 0);
+    return new RecordPosition(endSequence, 0, 0, LogRecord.UNKNOWN_HISTORY);
   }
 
   /**
@@ -33,6 +44,7 @@ public record RecordPosition(long endSequence, long epoch, long openTimeMillis) 
     return new RecordPosition(
         last.sequence() + 1,
         last.epoch(),
-        page instanceof DatedPage datedPage ? datedPage.getOpenTimeMillis() : 0);
+        page instanceof DatedPage datedPage ? datedPage.getOpenTimeMillis() : 0,
+        last.historyNumber());
   }
 }

@@ -183,7 +183,7 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
     return failure == null ? response : response.setFailure(Failures.encodeFailure(failure));
   }
 
-  /** A commit uses only a page's end, so each page has one record without a payload. */
+  /** A commit uses only a page's end position, so each page has one record without a payload. */
   private static List<LogPage> decodePages(CommitRecords commit) {
     List<LogPage> pages = new ArrayList<>();
     for (ProcessedRecord record : commit.getLastRecordsList()) {
@@ -200,8 +200,12 @@ final class ConsumeCall extends BidirectionalCall<ConsumeRequest, ConsumeRespons
       long lastSequence =
           batchIndex + 1 == record.getBatchSize() ? sequence : sequence - batchIndex - 1;
       if (lastSequence >= 0) {
-        pages.add(
-            new LogPage(record.getLogName(), List.of(new LogRecord(lastSequence, 0, new byte[0]))));
+        // The record before an incomplete batch may be of another epoch.
+        long epoch = lastSequence == sequence ? record.getEpoch() : 0;
+        long historyNumber =
+            record.getEpoch() > 0 ? record.getHistoryNumber() : LogRecord.UNKNOWN_HISTORY;
+        var last = new LogRecord(lastSequence, epoch, new byte[0], 0, 0, 1, historyNumber);
+        pages.add(new LogPage(record.getLogName(), List.of(last)));
       }
     }
     return pages;

@@ -63,6 +63,7 @@ final class Events {
               .setTimestampMillis(record.timestampMillis())
               .setBatchIndex(record.batchIndex())
               .setBatchSize(record.batchSize())
+              .setHistoryNumber(record.historyNumber())
               .build();
       page.addRecords(message);
       pageBytes += message.getSerializedSize();

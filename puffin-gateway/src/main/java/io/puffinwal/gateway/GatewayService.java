@@ -5,7 +5,9 @@ import io.grpc.stub.StreamObserver;
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.RecordPosition;
 import io.puffinwal.gateway.v1.ConsumeRequest;
 import io.puffinwal.gateway.v1.ConsumeResponse;
 import io.puffinwal.gateway.v1.DropConsumerRequest;
@@ -29,6 +31,7 @@ import io.puffinwal.gateway.v1.WriteResponse;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,14 +59,22 @@ final class GatewayService extends GatewayGrpc.GatewayImplBase {
   @Override
   public void readRecords(ReadRecordsRequest request, StreamObserver<LogPage> observer) {
     var call = new ReadCall(observer, request.getLogName());
-    call.tracker.executeTask(
-        () -> {
-          LogReader reader = client.openReader(request.getLogName());
-          long start = request.getStartSequence();
-          long end = request.hasEndSequence() ? request.getEndSequence() : Long.MAX_VALUE;
-          (request.getFollow() ? reader.tailRecords(start) : reader.replayRecords(start, end))
-              .subscribe(call);
-        });
+    call.tracker.executeTask(() -> createPublisher(request).subscribe(call));
+  }
+
+  private Flow.Publisher<List<LogRecord>> createPublisher(ReadRecordsRequest request) {
+    LogReader reader = client.openReader(request.getLogName());
+    long start = request.getStartSequence();
+    long end = request.hasEndSequence() ? request.getEndSequence() : Long.MAX_VALUE;
+    if (request.getPreviousEpoch() == 0) {
+      return request.getFollow() ? reader.tailRecords(start) : reader.replayRecords(start, end);
+    }
+    var position =
+        new RecordPosition(
+            start, request.getPreviousEpoch(), 0, request.getPreviousHistoryNumber());
+    return request.getFollow()
+        ? reader.tailRecordsAfter(position)
+        : reader.replayRecordsAfter(position, end);
   }
 
   @Override

@@ -74,7 +74,11 @@ final class LogReplica<S extends LogState> {
 
   void loadSnapshot(Snapshot snapshot) {
     var input =
-        new DataInputStream(SnapshotStreams.createInput(snapshot.state(), serial::recordProgress));
+        new DataInputStream(
+            SnapshotStreams.createInput(
+                snapshot.state(),
+                SnapshotTrailer.computeStateBytes(snapshot),
+                serial::recordProgress));
     serial.invokeCallback(
         () -> {
           try {
@@ -86,7 +90,7 @@ final class LogReplica<S extends LogState> {
     nextSequence = snapshot.endSequence();
     snapshotEndSequence = nextSequence;
     snapshotBytes = snapshot.state().length;
-    addPosition(snapshot.getPosition());
+    addPosition(SnapshotTrailer.readPosition(snapshot));
   }
 
   Snapshot createSnapshot(LogWriter writer) {
@@ -99,8 +103,9 @@ final class LogReplica<S extends LogState> {
             throw new UncheckedIOException(e);
           }
         });
-    return new Snapshot(
-        writer.getPosition(nextSequence), bytes.toByteArray(), writer.getLastTimestampMillis());
+    RecordPosition position = writer.getPosition(nextSequence);
+    SnapshotTrailer.appendTrailer(position, bytes);
+    return new Snapshot(position, bytes.toByteArray(), writer.getLastTimestampMillis());
   }
 
   void applyPage(List<LogRecord> page) {
@@ -112,6 +117,7 @@ final class LogReplica<S extends LogState> {
     positions.removeIf(
         earlier ->
             earlier.epoch() == position.epoch()
+                && earlier.historyNumber() == position.historyNumber()
                 && earlier.openTimeMillis() == position.openTimeMillis());
     positions.add(position);
     if (positions.size() > MAX_POSITION_COUNT) {

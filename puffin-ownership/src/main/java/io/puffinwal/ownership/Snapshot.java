@@ -1,11 +1,13 @@
 package io.puffinwal.ownership;
 
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.RecordPosition;
 
 /**
  * The state of a log after its records below {@code endSequence}.
  *
- * @param state what {@link LogState#writeSnapshot} wrote; nobody may modify the array
+ * @param state what {@link LogState#writeSnapshot} wrote. After a possible loss of records, the
+ *     group appends 48 bytes that identify them. Nobody may modify the array
  * @param timestampMillis no record that it covers has a greater timestamp, or 0. A store need not
  *     keep it
  * @param epoch the epoch of the last record that it covers, or 0 if that is unknown
@@ -34,7 +36,8 @@ public record Snapshot(
         position.openTimeMillis());
   }
 
+  /** Returns what the store knows, which lacks the history number. */
   RecordPosition getPosition() {
-    return new RecordPosition(endSequence, epoch, openTimeMillis);
+    return new RecordPosition(endSequence, epoch, openTimeMillis, LogRecord.UNKNOWN_HISTORY);
   }
 }

@@ -101,7 +101,8 @@ final class SnapshotLog {
                   ? new StoredSnapshot(
                       firstSequence - 1,
                       lastChunk,
-                      new RecordPosition(endSequence, body.getLong(), body.getLong()))
+                      new RecordPosition(
+                          endSequence, body.getLong(), body.getLong(), LogRecord.UNKNOWN_HISTORY))
                   : withoutPosition;
             });
   }

@@ -7,8 +7,8 @@ import java.io.ByteArrayOutputStream;
 final class SnapshotStreams {
   private SnapshotStreams() {}
 
-  static ByteArrayInputStream createInput(byte[] bytes, Runnable onProgress) {
-    return new ByteArrayInputStream(bytes) {
+  static ByteArrayInputStream createInput(byte[] bytes, int byteCount, Runnable onProgress) {
+    return new ByteArrayInputStream(bytes, 0, byteCount) {
       @Override
       public synchronized int read() {
         reportProgress(1);

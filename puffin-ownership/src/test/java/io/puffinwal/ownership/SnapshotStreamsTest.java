@@ -11,7 +11,7 @@ class SnapshotStreamsTest {
   void onlyReadsThatConsumeBytesAreProgress() {
     AtomicInteger progressCount = new AtomicInteger();
     ByteArrayInputStream input =
-        SnapshotStreams.createInput(new byte[3], progressCount::incrementAndGet);
+        SnapshotStreams.createInput(new byte[3], 3, progressCount::incrementAndGet);
     byte[] buffer = new byte[8];
 
     assertThat(input.read(buffer, 0, 0)).isZero();

@@ -8,113 +8,114 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R26: the cursors of one log, by consumer id. Each only grows, so replicas merge them in any
- * order. Immutable.
+ * R26: the cursors of one log, by consumer id. Each is a {@link LogPosition} that only grows, so
+ * replicas merge them in any order. Immutable.
  *
- * <p>From feature level 5 on, a cursor can have a tag: a residue of the epoch of its last record.
- * Its value is then {@code ~(sequence << 16 | tag)}. The encoding complements both the id and that
- * value, so version 0.3.0 would find no cursor instead of too great a one.
+ * <p>Below feature level 7, a cursor has no history number, and a 16-bit tag instead of an epoch.
+ * Earlier releases must find the same bytes and digests, so the full layout is used only if a
+ * cursor needs it. Fields without a type are varints.
+ *
+ * <pre>
+ * tagged = count  (id:u64  sequence  |  ~id:u64  (sequence &lt;&lt; 16 | tag))*
+ * full   = 0  count  (id:u64  historyNumber  sequence  epochCode)*
+ * </pre>
  */
 public final class Cursors {
   public static final Cursors NONE = new Cursors(new long[0]);
 
-  /** One cursor. {@code tag} is 0 if it has none. */
-  public record Cursor(long sequence, long tag) {
-    public static final Cursor NONE = new Cursor(0, 0);
-
-    /** Returns true if its last record is known not to be of {@code epoch}, where 0 is unknown. */
-    public boolean contradictsEpoch(long epoch) {
-      return tag != 0 && epoch != 0 && tag != computeTag(epoch);
-    }
-  }
-
-  /** The id of no consumer. Its entry holds {@link #getRemovalVersion}. */
+  /** The id of no consumer. Its sequence is {@link #getRemovalVersion}. */
   private static final long REMOVAL_ID = 0;
 
   private static final int TAG_BITS = 16;
-  private static final long MAX_TAG = (1 << TAG_BITS) - 1;
-  private static final long MAX_TAGGED_SEQUENCE = Long.MAX_VALUE >>> TAG_BITS;
+  private static final long MAX_TAG = LogPosition.MAX_TAG;
 
-  /** Pairs of a consumer id and a value, in the order of the ids. */
-  private final long[] pairs;
+  // The offsets in a row, after the consumer id. Two rows of one id are compared in this order.
+  private static final int HISTORY_NUMBER = 1;
+  private static final int SEQUENCE = 2;
 
-  private Cursors(long[] pairs) {
-    this.pairs = pairs;
+  /** 0, a tag, or MAX_TAG plus an epoch. */
+  private static final int EPOCH_CODE = 3;
+
+  private static final int ROW_LENGTH = 4;
+
+  /** One row per cursor, in the order of the ids. */
+  private final long[] rows;
+
+  private Cursors(long[] rows) {
+    this.rows = rows;
   }
 
+  /** Returns a cursor that has only a sequence, which every feature level can store. */
   public static Cursors of(long consumerId, long sequence) {
-    return new Cursors(new long[] {consumerId, sequence});
+    return new Cursors(new long[] {consumerId, 0, sequence, 0});
   }
 
-  /** {@code epoch} is that of the record before {@code sequence}, or 0 if it is unknown. */
-  public static Cursors of(long consumerId, long sequence, long epoch) {
-    return epoch == 0 || sequence > MAX_TAGGED_SEQUENCE
-        ? of(consumerId, sequence)
-        : new Cursors(new long[] {consumerId, ~(sequence << TAG_BITS | computeTag(epoch))});
+  /** Returns a cursor of feature level 7. */
+  public static Cursors of(long consumerId, LogPosition position) {
+    long epoch = position.epoch();
+    long epochCode = epoch <= 0 || epoch > Long.MAX_VALUE - MAX_TAG ? 0 : MAX_TAG + epoch;
+    return new Cursors(
+        new long[] {consumerId, position.historyNumber(), position.sequence(), epochCode});
   }
 
-  private static long computeTag(long epoch) {
-    return 1 + epoch % MAX_TAG;
-  }
-
-  private static long extractSequence(long value) {
-    return value < 0 ? ~value >>> TAG_BITS : value;
-  }
-
-  /** A total order: by sequence, and then by tag, with an untagged value first. */
-  private static long selectGreater(long value, long other) {
-    int order = Long.compare(extractSequence(value), extractSequence(other));
-    return order == 0 ? Math.min(value, other) : order > 0 ? value : other;
+  /** Returns the cursor that feature levels 5 and 6 store for {@code position}. */
+  public static Cursors ofTagged(long consumerId, LogPosition position) {
+    boolean hasTag = position.epoch() > 0 && position.sequence() <= Long.MAX_VALUE >>> TAG_BITS;
+    long tag = hasTag ? LogPosition.computeTag(position.epoch()) : 0;
+    return new Cursors(new long[] {consumerId, 0, position.sequence(), tag});
   }
 
   public boolean isEmpty() {
-    return pairs.length == 0;
+    return rows.length == 0;
   }
 
-  /** Returns their size on the heap. Each is at most 2 bytes larger when it is encoded. */
+  /** Returns their size on the heap. Each is at most 3 bytes larger when it is encoded. */
   public int getSizeBytes() {
-    return pairs.length * Long.BYTES;
+    return rows.length * Long.BYTES;
   }
 
-  /** Returns the greatest cursor of {@code consumerIds}, or 0. */
-  public long getSequence(List<Long> consumerIds) {
-    return extractSequence(getValue(consumerIds));
-  }
-
-  /** The same, with its tag. */
-  public Cursor getCursor(List<Long> consumerIds) {
-    long value = getValue(consumerIds);
-    return new Cursor(extractSequence(value), value < 0 ? ~value & MAX_TAG : 0);
-  }
-
-  private long getValue(List<Long> consumerIds) {
-    long value = 0;
+  /**
+   * Returns the greatest cursor of {@code consumerIds}, or {@link LogPosition#START}. It may count
+   * lost records, so only the log's entry tells where the consumer continues.
+   */
+  public LogPosition getPosition(List<Long> consumerIds) {
+    LogPosition position = LogPosition.START;
     for (long consumerId : consumerIds) {
-      value = selectGreater(value, getValue(consumerId));
+      position = LogPosition.max(position, getPosition(consumerId));
     }
-    return value;
+    return position;
   }
 
-  private long getValue(long consumerId) {
-    for (int low = 0, high = pairs.length / 2; low < high; ) {
+  private LogPosition getPosition(long consumerId) {
+    for (int low = 0, high = rows.length / ROW_LENGTH; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (pairs[2 * middle] == consumerId) {
-        return pairs[2 * middle + 1];
-      } else if (pairs[2 * middle] < consumerId) {
+      int offset = middle * ROW_LENGTH;
+      if (rows[offset] == consumerId) {
+        long epochCode = rows[offset + EPOCH_CODE];
+        return new LogPosition(
+            rows[offset + HISTORY_NUMBER],
+            epochCode > MAX_TAG ? epochCode - MAX_TAG : -epochCode,
+            rows[offset + SEQUENCE]);
+      } else if (rows[offset] < consumerId) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return 0;
+    return LogPosition.START;
   }
 
-  /** Returns the ids of the consumers whose cursor exceeds {@code sequence}. */
-  public List<Long> listIdsAbove(long sequence) {
+  /**
+   * Returns the ids of the consumers whose cursor exceeds {@code sequence} under {@code
+   * historyNumber}. The cursors of other numbers are limited by the log's boundaries.
+   */
+  public List<Long> listIdsAbove(long historyNumber, long sequence) {
     List<Long> consumerIds = new ArrayList<>();
-    for (int index = 0; index < pairs.length; index += 2) {
-      if (pairs[index] != REMOVAL_ID && extractSequence(pairs[index + 1]) > sequence) {
-        consumerIds.add(pairs[index]);
+    for (int offset = 0; offset < rows.length; offset += ROW_LENGTH) {
+      if (rows[offset] != REMOVAL_ID
+          && rows[offset + HISTORY_NUMBER] == historyNumber
+          && rows[offset + SEQUENCE] > sequence) {
+        consumerIds.add(rows[offset]);
       }
     }
     return consumerIds;
@@ -125,20 +126,25 @@ public final class Cursors {
     if (other.isEmpty() || equals(other)) {
       return this;
     }
-    long[] merged = new long[pairs.length + other.pairs.length];
+    long[] merged = new long[rows.length + other.rows.length];
     int length = 0;
-    for (int left = 0, right = 0; left < pairs.length || right < other.pairs.length; length += 2) {
+    for (int left = 0, right = 0; left < rows.length || right < other.rows.length; ) {
       boolean takesLeft =
-          right == other.pairs.length || (left < pairs.length && pairs[left] <= other.pairs[right]);
-      merged[length] = takesLeft ? pairs[left] : other.pairs[right];
-      if (takesLeft) {
-        merged[length + 1] = pairs[left + 1];
-        left += 2;
+          right == other.rows.length
+              || (left < rows.length
+                  && Arrays.compare(
+                          rows, left, left + ROW_LENGTH, other.rows, right, right + ROW_LENGTH)
+                      <= 0);
+      long[] source = takesLeft ? rows : other.rows;
+      int offset = takesLeft ? left : right;
+      if (length > 0 && merged[length - ROW_LENGTH] == source[offset]) {
+        // The greater row of an id follows the lesser one, and replaces it.
+        length -= ROW_LENGTH;
       }
-      if (right < other.pairs.length && other.pairs[right] == merged[length]) {
-        merged[length + 1] = selectGreater(merged[length + 1], other.pairs[right + 1]);
-        right += 2;
-      }
+      System.arraycopy(source, offset, merged, length, ROW_LENGTH);
+      length += ROW_LENGTH;
+      left += takesLeft ? ROW_LENGTH : 0;
+      right += takesLeft ? 0 : ROW_LENGTH;
     }
     return new Cursors(Arrays.copyOf(merged, length));
   }
@@ -148,20 +154,20 @@ public final class Cursors {
    * earlier state, a consumer without a cursor may have had one.
    */
   public long getRemovalVersion() {
-    return extractSequence(getValue(REMOVAL_ID));
+    return getPosition(REMOVAL_ID).sequence();
   }
 
   /** Removes the cursors of the consumers that are dropped in the state of {@code stateVersion}. */
   public Cursors removeIf(LongPredicate isDropped, long stateVersion) {
-    long[] kept = new long[pairs.length];
+    long[] kept = new long[rows.length];
     int length = 0;
-    for (int index = 0; index < pairs.length; index += 2) {
-      if (!isDropped.test(pairs[index])) {
-        kept[length++] = pairs[index];
-        kept[length++] = pairs[index + 1];
+    for (int offset = 0; offset < rows.length; offset += ROW_LENGTH) {
+      if (!isDropped.test(rows[offset])) {
+        System.arraycopy(rows, offset, kept, length, ROW_LENGTH);
+        length += ROW_LENGTH;
       }
     }
-    return length == pairs.length
+    return length == rows.length
         ? this
         : new Cursors(Arrays.copyOf(kept, length)).mergeWith(of(REMOVAL_ID, stateVersion));
   }
@@ -169,44 +175,83 @@ public final class Cursors {
   /** R19: returns a hash that is 0 without cursors. */
   public long computeDigest() {
     long digest = 0;
-    for (long value : pairs) {
-      digest = Wire.mixBits(digest + value);
+    for (int offset = 0; offset < rows.length; offset += ROW_LENGTH) {
+      digest = Wire.mixBits(digest + rows[offset]);
+      if (fitsTaggedLayout(offset)) {
+        digest = Wire.mixBits(digest + getTaggedValue(offset));
+      } else {
+        for (int field = HISTORY_NUMBER; field < ROW_LENGTH; field++) {
+          digest = Wire.mixBits(digest + rows[offset + field]);
+        }
+      }
     }
     return digest;
   }
 
+  private boolean fitsTaggedLayout(int offset) {
+    return rows[offset + HISTORY_NUMBER] == 0 && rows[offset + EPOCH_CODE] <= MAX_TAG;
+  }
+
+  /** Returns the sequence, or the complement of the sequence with its tag. */
+  private long getTaggedValue(int offset) {
+    long tag = rows[offset + EPOCH_CODE];
+    return tag == 0 ? rows[offset + SEQUENCE] : ~(rows[offset + SEQUENCE] << TAG_BITS | tag);
+  }
+
   static Cursors decode(ByteBuf in) {
-    long[] pairs = new long[2 * Wire.readLength(in)];
-    for (int index = 0; index < pairs.length; index += 2) {
+    int taggedCount = Wire.readLength(in);
+    long[] rows = new long[ROW_LENGTH * (taggedCount > 0 ? taggedCount : Wire.readLength(in))];
+    for (int offset = 0; offset < rows.length; offset += ROW_LENGTH) {
       long key = in.readLong();
-      long value = Wire.readVarLong(in);
-      pairs[index] = key < 0 ? ~key : key;
-      pairs[index + 1] = key < 0 ? ~value : value;
+      rows[offset] = key < 0 ? ~key : key;
+      if (taggedCount > 0) {
+        long value = Wire.readVarLong(in);
+        rows[offset + SEQUENCE] = key < 0 ? value >>> TAG_BITS : value;
+        rows[offset + EPOCH_CODE] = key < 0 ? value & MAX_TAG : 0;
+      } else {
+        for (int field = HISTORY_NUMBER; field < ROW_LENGTH; field++) {
+          rows[offset + field] = Wire.readVarLong(in);
+        }
+      }
     }
-    return new Cursors(pairs);
+    return new Cursors(rows);
   }
 
   void encode(ByteBuf out) {
-    Wire.writeVarLong(out, pairs.length / 2);
-    for (int index = 0; index < pairs.length; index += 2) {
-      long value = pairs[index + 1];
-      out.writeLong(value < 0 ? ~pairs[index] : pairs[index]);
-      Wire.writeVarLong(out, value < 0 ? ~value : value);
+    boolean isTagged = !isEmpty();
+    for (int offset = 0; offset < rows.length; offset += ROW_LENGTH) {
+      isTagged &= fitsTaggedLayout(offset);
+    }
+    if (!isTagged) {
+      Wire.writeVarLong(out, 0);
+    }
+    Wire.writeVarLong(out, rows.length / ROW_LENGTH);
+    for (int offset = 0; offset < rows.length; offset += ROW_LENGTH) {
+      if (isTagged) {
+        long value = getTaggedValue(offset);
+        out.writeLong(value < 0 ? ~rows[offset] : rows[offset]);
+        Wire.writeVarLong(out, value < 0 ? ~value : value);
+      } else {
+        out.writeLong(rows[offset]);
+        for (int field = HISTORY_NUMBER; field < ROW_LENGTH; field++) {
+          Wire.writeVarLong(out, rows[offset + field]);
+        }
+      }
     }
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Cursors cursors && Arrays.equals(pairs, cursors.pairs);
+    return other instanceof Cursors cursors && Arrays.equals(rows, cursors.rows);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(pairs);
+    return Arrays.hashCode(rows);
   }
 
   @Override
   public String toString() {
-    return Arrays.toString(pairs);
+    return Arrays.toString(rows);
   }
 }

@@ -1,14 +1,15 @@
 package io.puffinwal.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.puffinwal.simulation.runtime.Scheduler;
+import io.puffinwal.simulation.runtime.Violation;
 import io.puffinwal.simulation.statement.FalseStatementRun;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class FalseStatementSeedTest {
@@ -16,21 +17,26 @@ class FalseStatementSeedTest {
 
   /** Replay a failure with {@code bin/simulate --false-statements --trace SEED}. */
   @Test
-  @ExpectedToFail(
-      value = "Readers infer a loss from epochs and sequences, which the loss repeats",
-      withExceptions = AssertionError.class)
   void readersSkipNoRecordAndReportLosses() {
+    Map<Violation.Invariant, Map<Long, String>> failuresByInvariant = new ConcurrentHashMap<>();
     long seedCountWithLoss =
         LongStream.range(0, SEED_COUNT)
             .parallel()
             .filter(
                 seed -> {
                   var run = new FalseStatementRun(new Scheduler(seed, null));
-                  assertThatCode(run::runOutages).as("seed=%d", seed).doesNotThrowAnyException();
+                  try {
+                    run.runOutages();
+                  } catch (Violation e) {
+                    failuresByInvariant
+                        .computeIfAbsent(e.getInvariant(), _ -> new ConcurrentHashMap<>())
+                        .put(seed, String.valueOf(e.getMessage()));
+                  }
                   return run.getReportedLossCount() > 0;
                 })
             .count();
 
+    assertThat(failuresByInvariant).as("failures by invariant and seed").isEmpty();
     assertThat(seedCountWithLoss).isGreaterThan(SEED_COUNT / 4);
   }
 

@@ -61,11 +61,12 @@ final class CursorSampler {
             .toList();
     for (String logName : logNames) {
       lastLogName = logName;
+      long endSequence = chain.getEndSequence(logName);
       queries.put(
           logName,
           cluster
               .listLogCursors(logName)
-              .thenCompose(cursors -> dateSample(indexById(cursors, consumers))));
+              .thenCompose(cursors -> dateSample(indexById(cursors, consumers, endSequence))));
     }
   }
 
@@ -85,16 +86,20 @@ final class CursorSampler {
                         < tail.getEndSequence());
   }
 
-  /** If a name was registered again meanwhile, its old id counts only before the sample's time. */
+  /**
+   * If a name was registered again meanwhile, its old id counts only before the sample's time. R26:
+   * a cursor is limited to the uploaded {@code endSequence}, because the backup would not notice
+   * the loss of later records, and the restored consumer would skip their replacements.
+   */
   private static Map<Long, Long> indexById(
-      List<ConsumerCursor> cursors, List<StoredConsumer> consumers) {
+      List<ConsumerCursor> cursors, List<StoredConsumer> consumers, long endSequence) {
     Map<String, Long> idByName = new HashMap<>();
     consumers.forEach(consumer -> idByName.put(consumer.name(), consumer.id()));
     Map<Long, Long> cursorsById = new HashMap<>();
     for (ConsumerCursor cursor : cursors) {
       Long id = idByName.get(cursor.consumerName());
       if (id != null) {
-        cursorsById.put(id, cursor.sequence());
+        cursorsById.put(id, Math.min(cursor.sequence(), endSequence));
       }
     }
     return cursorsById;

@@ -92,7 +92,7 @@ final class SkipCommand implements Runnable {
             "node %s is %s, and may have the records"
                 .formatted(replica.nodeId(), replica.status()));
       }
-      if (replica.missingRecordCount() == 0 && replica.end() >= segment.endSequenceExclusive()) {
+      if (!replica.lacksRecords(segment.endSequenceExclusive())) {
         throw createRefusal(log, cursor, "node %s has the records".formatted(replica.nodeId()));
       }
     }

@@ -43,16 +43,14 @@ record ConsumerExporter(ConsumerRegistry registry, Consumer<ExportLine> output) 
   }
 
   /**
-   * Omits a cursor that counts a record which {@code entry} has replaced, so that its consumer
-   * receives the stored records again instead of skipping some.
+   * Lowers a cursor that counts a record which {@code entry} has replaced, so that its consumer
+   * skips none.
    */
   void exportCursors(LogName log, MetadataEntry entry, Cursors cursors) {
     for (ConsumerRegistration consumer : registry.listByLog(log)) {
-      Cursors.Cursor cursor = cursors.getCursor(consumer.ids());
-      if (cursor.sequence() > 0
-          && !cursor.contradictsEpoch(entry.findEpoch(cursor.sequence() - 1))) {
-        output.accept(
-            new ExportLine.CursorLine(consumer.name().name(), log.toString(), cursor.sequence()));
+      long sequence = entry.findCommonEnd(cursors.getPosition(consumer.ids()));
+      if (sequence > 0) {
+        output.accept(new ExportLine.CursorLine(consumer.name().name(), log.toString(), sequence));
       }
     }
   }

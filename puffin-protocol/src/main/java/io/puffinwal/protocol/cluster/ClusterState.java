@@ -24,6 +24,7 @@ import java.util.UUID;
  *     them. They are passed on unchanged until the feature level is raised
  * @param isRestored R13: whether a restore has started in this cluster. It never becomes false
  *     again, and is false below feature level 6
+ * @param historyNumber R26: raised whenever records may have been lost, and 0 below feature level 7
  */
 @RecordBuilder
 public record ClusterState(
@@ -37,7 +38,8 @@ public record ClusterState(
     ConsumerRegistry consumers,
     int featureLevel,
     List<String> formerAddresses,
-    boolean isRestored)
+    boolean isRestored,
+    long historyNumber)
     implements ClusterStateBuilder.With {
   public ClusterState {
     zones = List.copyOf(zones);
@@ -66,7 +68,8 @@ public record ClusterState(
         ConsumerRegistry.EMPTY,
         Release.CURRENT.maxFeatureLevel(),
         List.of(),
-        /* isRestored= */ false);
+        /* isRestored= */ false,
+        /* historyNumber= */ 0);
   }
 
   /** Returns the node, which must be registered. */
@@ -99,7 +102,8 @@ public record ClusterState(
    * be lost. It also returns true once a node has been added.
    */
   public boolean mayHaveGivenUpDisk() {
-    return nodes.values().stream().anyMatch(node -> node.minDiskIncarnation() > 0);
+    return historyNumber > 0
+        || nodes.values().stream().anyMatch(node -> node.minDiskIncarnation() > 0);
   }
 
   public Membership getMembership(int partition) {
@@ -112,6 +116,19 @@ public record ClusterState(
 
   public ClusterState withController(String nodeId) {
     return withControllerNodeId(nodeId);
+  }
+
+  /**
+   * R26: raises the history number, from feature level 7 on. It exceeds the version, so a rebuilt
+   * state, whose version exceeds all earlier ones, never reuses a number.
+   */
+  public ClusterState startHistory() {
+    return hasHistoryNumbers() ? withHistoryNumber(Math.max(version, historyNumber) + 1) : this;
+  }
+
+  /** R26: if false, clients infer a loss from given-up disks, epochs and sequences alone. */
+  public boolean hasHistoryNumbers() {
+    return featureLevel >= Release.RELEASE_041_FEATURE_LEVEL;
   }
 
   /**

@@ -25,6 +25,9 @@ public final class ClusterStateCodec {
    */
   private static final int FORMAT_VERSION_WITH_RESTORE_MARK = 5;
 
+  /** Written from feature level 7 on, even for history number 0. */
+  private static final int FORMAT_VERSION_WITH_HISTORY_NUMBER = 6;
+
   private static final int FIRST_FORMAT_VERSION_WITH_CONSUMERS = 3;
   private static final int OLDEST_FORMAT_VERSION = 1;
 
@@ -53,9 +56,15 @@ public final class ClusterStateCodec {
     if (formatVersion >= FORMAT_VERSION_WITH_RESTORE_MARK) {
       out.writeBoolean(state.isRestored());
     }
+    if (formatVersion >= FORMAT_VERSION_WITH_HISTORY_NUMBER) {
+      Wire.writeVarLong(out, state.historyNumber());
+    }
   }
 
   private static int selectFormatVersion(ClusterState state) {
+    if (state.historyNumber() > 0 || state.hasHistoryNumbers()) {
+      return FORMAT_VERSION_WITH_HISTORY_NUMBER;
+    }
     if (state.isRestored() || state.featureLevel() >= Release.RELEASE_040_FEATURE_LEVEL) {
       return FORMAT_VERSION_WITH_RESTORE_MARK;
     }
@@ -92,7 +101,7 @@ public final class ClusterStateCodec {
 
   /**
    * Applies the output of {@link #encodeChanges} to a state that has the same node ids, consumers,
-   * feature level, former addresses and restore mark.
+   * feature level, former addresses, restore mark and history number.
    */
   public static ClusterState applyChanges(ClusterState base, long version, ByteBuf in) {
     long tombstoneGeneration = Wire.readVarLong(in);
@@ -122,7 +131,8 @@ public final class ClusterStateCodec {
         base.consumers(),
         base.featureLevel(),
         base.formerAddresses(),
-        base.isRestored());
+        base.isRestored(),
+        base.historyNumber());
   }
 
   /**
@@ -141,10 +151,11 @@ public final class ClusterStateCodec {
 
   public static ClusterState decode(ByteBuf in) {
     int formatVersion = in.readUnsignedByte();
-    if (formatVersion < OLDEST_FORMAT_VERSION || formatVersion > FORMAT_VERSION_WITH_RESTORE_MARK) {
+    if (formatVersion < OLDEST_FORMAT_VERSION
+        || formatVersion > FORMAT_VERSION_WITH_HISTORY_NUMBER) {
       throw new MalformedDataException(
           "Unsupported cluster state format: version=%d supportedVersions=%d-%d"
-              .formatted(formatVersion, OLDEST_FORMAT_VERSION, FORMAT_VERSION_WITH_RESTORE_MARK));
+              .formatted(formatVersion, OLDEST_FORMAT_VERSION, FORMAT_VERSION_WITH_HISTORY_NUMBER));
     }
     UUID clusterId = Wire.readUuid(in);
     long version = Wire.readVarLong(in);
@@ -185,6 +196,7 @@ public final class ClusterStateCodec {
         formatVersion < FORMAT_VERSION_WITH_FORMER_ADDRESSES
             ? List.of()
             : Wire.readList(in, Wire::readString),
-        formatVersion >= FORMAT_VERSION_WITH_RESTORE_MARK && in.readBoolean());
+        formatVersion >= FORMAT_VERSION_WITH_RESTORE_MARK && in.readBoolean(),
+        formatVersion < FORMAT_VERSION_WITH_HISTORY_NUMBER ? 0 : Wire.readVarLong(in));
   }
 }

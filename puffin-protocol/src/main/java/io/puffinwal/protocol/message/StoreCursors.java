@@ -1,6 +1,7 @@
 package io.puffinwal.protocol.message;
 
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.LogPosition;
 import java.util.List;
 
 /**
@@ -17,10 +18,23 @@ public record StoreCursors(
    * The first sequence of {@code log} that the consumer has not committed.
    *
    * @param epoch that of the preceding record, or 0 if it is unknown
+   * @param historyNumber that of the preceding record; 0 below feature level 7
    */
-  public record Cursor(@Field(1) LogName log, @Field(2) long sequence, @Field(3) long epoch) {
+  public record Cursor(
+      @Field(1) LogName log,
+      @Field(2) long sequence,
+      @Field(3) long epoch,
+      @Field(4) long historyNumber) {
     public Cursor(LogName log, long sequence) {
-      this(log, sequence, 0);
+      this(log, sequence, LogPosition.UNKNOWN_EPOCH, 0);
+    }
+
+    public Cursor(LogName log, LogPosition position) {
+      this(log, position.sequence(), position.epoch(), position.historyNumber());
+    }
+
+    public LogPosition getPosition() {
+      return new LogPosition(historyNumber, epoch, sequence);
     }
   }
 }

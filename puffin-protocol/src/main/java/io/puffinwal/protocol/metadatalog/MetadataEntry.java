@@ -2,6 +2,7 @@ package io.puffinwal.protocol.metadatalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.puffinwal.protocol.LogPosition;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param opening known if and only if {@code epoch} writes timestamps
  * @param maxTimestampMillis R28: no record of a closed segment has a greater timestamp
  * @param history the epochs before {@code epoch}
+ * @param boundaries R26: ascending, with one for each history number above 0 under which the log
+ *     was opened. They are never archived or forgotten
  * @param tokenOffset R13: the number of epochs that opens without a token have used or skipped
  *     since a restore, or 0. See {@link #translateToken}
  * @param hasBatches R30: true from before the first batch is sent on, also in all later epochs
@@ -46,6 +49,7 @@ public record MetadataEntry(
     Opening opening,
     long maxTimestampMillis,
     EpochHistory history,
+    List<HistoryBoundary> boundaries,
     long tokenOffset,
     boolean hasBatches,
     Creation creation)
@@ -64,6 +68,7 @@ public record MetadataEntry(
           Opening.UNKNOWN,
           0,
           EpochHistory.EMPTY,
+          List.of(),
           0,
           false,
           Creation.FIRST);
@@ -118,6 +123,23 @@ public record MetadataEntry(
             .orElse(0);
   }
 
+  /** Returns true if this entry and {@code other} name different opens for {@code sequence}. */
+  public boolean hasOtherOpening(MetadataEntry other, long sequence) {
+    Opening own = findOpening(sequence);
+    Opening others = other.findOpening(sequence);
+    return own.isKnown() && others.isKnown() && !own.equals(others);
+  }
+
+  private Opening findOpening(long sequence) {
+    return sequence >= epochStartSequence
+        ? opening
+        : history.ranges().stream()
+            .filter(range -> range.contains(sequence))
+            .map(EpochHistory.Range::opening)
+            .findFirst()
+            .orElse(Opening.UNKNOWN);
+  }
+
   /**
    * R13, for a committed entry: returns the sequences that {@code queriedEpoch} committed, which
    * may be none, or null if that is not final yet.
@@ -161,9 +183,132 @@ public record MetadataEntry(
         newOpening,
         maxTimestampMillis,
         history.addEpoch(epoch, epochStartSequence, endSequence, opening),
+        boundaries,
         tokenOffset,
         hasBatches,
         creation);
+  }
+
+  /**
+   * R26: adds the boundary of {@code historyNumber} to the first entry of an epoch, which derives
+   * from {@code previous}, unless the log has reached that number.
+   */
+  public MetadataEntry startHistory(long historyNumber, MetadataEntry previous) {
+    if (historyNumber <= getHistoryNumber()) {
+      return this;
+    }
+    var boundary =
+        new HistoryBoundary(
+            historyNumber, epoch, epochStartSequence, previous.epoch, previous.epochStartSequence);
+    return withBoundaries(Stream.concat(boundaries.stream(), Stream.of(boundary)).toList());
+  }
+
+  /** Returns the history number of this entry's epoch. */
+  public long getHistoryNumber() {
+    return findHistoryNumber(Long.MAX_VALUE);
+  }
+
+  /** Returns the history number of the epoch that holds or would hold {@code sequence}. */
+  public long findHistoryNumber(long sequence) {
+    for (int index = boundaries.size() - 1; index >= 0; index--) {
+      if (boundaries.get(index).startSequence() <= sequence) {
+        return boundaries.get(index).historyNumber();
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the position after this log's records below {@code sequence}. */
+  public LogPosition findPosition(long sequence) {
+    return new LogPosition(findHistoryNumber(sequence - 1), findEpoch(sequence - 1), sequence);
+  }
+
+  /**
+   * Returns false if the log has lost a record before {@code position}. This entry must have been
+   * read after the last of those was committed: an older one may return false without a loss.
+   */
+  public boolean containsPosition(LogPosition position) {
+    return findCommonEnd(position) == position.sequence();
+  }
+
+  /** Returns {@code position}, or the one at its {@link #findCommonEnd} if records are lost. */
+  public LogPosition rewindPosition(LogPosition position) {
+    return containsPosition(position) ? position : findPosition(findCommonEnd(position));
+  }
+
+  /**
+   * R26: returns a sequence below which this log has the records that a reader at {@code position}
+   * has read. It is the position's own sequence unless records are lost or this entry is older.
+   */
+  public long findCommonEnd(LogPosition position) {
+    long historyNumber = 0;
+    long firstEpoch = 0;
+    long firstSequence = 0;
+    long lastEpoch = epoch;
+    long lastStartSequence = epochStartSequence;
+    long endSequence = Long.MAX_VALUE;
+    for (HistoryBoundary boundary : boundaries) {
+      if (boundary.historyNumber() > position.historyNumber()) {
+        lastEpoch = boundary.previousEpoch();
+        lastStartSequence = boundary.previousStartSequence();
+        endSequence = boundary.startSequence();
+        break;
+      }
+      historyNumber = boundary.historyNumber();
+      firstEpoch = boundary.epoch();
+      firstSequence = boundary.startSequence();
+    }
+    if (historyNumber != position.historyNumber()
+        || (position.epoch() > 0 && position.epoch() < firstEpoch)) {
+      // The open that started the reader's history is lost, and with it the point of divergence.
+      return 0;
+    }
+    if (position.matchesEpoch(lastEpoch)) {
+      return Math.min(position.sequence(), endSequence);
+    }
+    // A lost open may have discarded uncommitted records of lastEpoch that the log has kept.
+    long commonEnd = Math.min(position.sequence(), lastStartSequence);
+    return position.epoch() < lastEpoch && commonEnd > firstSequence
+        ? limitToEpoch(commonEnd, position)
+        : commonEnd;
+  }
+
+  /**
+   * A loss that no history number has marked leaves no boundary. It still shows while the entry
+   * lists another epoch than that of {@code position} for the record before {@code sequence}.
+   */
+  private long limitToEpoch(long sequence, LogPosition position) {
+    long listedEpoch = findEpoch(sequence - 1);
+    if (listedEpoch == LogPosition.UNKNOWN_EPOCH || position.matchesEpoch(listedEpoch)) {
+      return sequence;
+    }
+    return history.ranges().stream()
+        .filter(range -> position.matchesEpoch(range.epoch()) && range.endSequence() < sequence)
+        .mapToLong(EpochHistory.Range::endSequence)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /**
+   * Returns a position of the same records under this entry's history number, which is greater than
+   * every position of an earlier number. Returns {@code position} if it has that number or is lost.
+   */
+  public LogPosition renumberPosition(LogPosition position) {
+    if (position.historyNumber() >= getHistoryNumber() || !containsPosition(position)) {
+      return position;
+    }
+    HistoryBoundary last = boundaries.get(boundaries.size() - 1);
+    return new LogPosition(last.historyNumber(), last.epoch(), position.sequence());
+  }
+
+  /**
+   * Like {@link #findCommonEnd}, if this entry may be older than {@code position}. Only a later
+   * history number proves that it is not.
+   */
+  public long findMaxCommonEnd(LogPosition position) {
+    return position.historyNumber() < getHistoryNumber()
+        ? findCommonEnd(position)
+        : position.sequence();
   }
 
   /** R28: raises the greatest timestamp to {@code timestampMillis}, if that is higher. */

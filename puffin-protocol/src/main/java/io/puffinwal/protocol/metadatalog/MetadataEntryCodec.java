@@ -13,28 +13,30 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Format 5 of a {@link MetadataEntry}. Every field without a type is a varint. A delta is relative
- * to the previous element's epoch, end or expiry, and to 0 for the first element. Format 4, which
- * is written for an entry without a tokenOffset, batches or a creation, ends before them. Format 3,
- * which is written unless an opening is known, also has no opening ({@link OpeningCodec}) or
- * maxTimestamp. Format 2 also has no archives. Format 1 also has no heldCount, ownerId or
- * expiryDelta. The heldCount is truncationPoint - retainedSequence.
+ * Format 6 of a {@link MetadataEntry}. Every field without a type is a varint. A delta is relative
+ * to the previous element's epoch, end or expiry, and to 0 for the first element. Format 5, which
+ * is written for an entry without boundaries, lacks those. Format 4, which is written for an entry
+ * without a tokenOffset, batches or a creation, ends before them. Format 3, which is written unless
+ * an opening is known, also has no opening ({@link OpeningCodec}) or maxTimestamp. Format 2 also
+ * has no archives. Format 1 also has no heldCount, ownerId or expiryDelta. The heldCount is
+ * truncationPoint - retainedSequence.
  *
  * <pre>
  * entry   = formatVersion:u8  isDeleted  epoch  epochStartSequence  committedTruncationPoint
  *           truncationDelta  heldCount  segmentCount  segment*  opening  maxTimestamp
  *           archiveCount  archive*  oldestResolvableEpoch  rangeCount  range*
- *           tokenOffset  hasBatches  creationEpoch  creationSequence
+ *           boundaryCount  boundary*  tokenOffset  hasBatches  creationEpoch  creationSequence
  * archive = epoch  ordinal  firstEpochDelta  (lastEpoch - firstEpoch)  startDelta  recordCount
  *           segmentCount  rangeCount  expirySeconds
  * content = formatVersion:u8  segmentCount  segment*  rangeCount  range*
  * segment = epochDelta  ordinal  partition  startDelta  recordCount  closing  ownerId:u64
  * closing = 0 if the segment is open, else 1 + closingEpoch - epoch
  * range   = epochDelta  startDelta  recordCount  expiryDelta (zigzag-encoded)  opening
+ * boundary = historyNumber  epoch  startSequence  previousEpoch  previousStartSequence
  * </pre>
  */
 public final class MetadataEntryCodec {
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
   private static final int HEADER_FIELD_COUNT = 7;
 
   private MetadataEntryCodec() {}
@@ -43,7 +45,8 @@ public final class MetadataEntryCodec {
   public static byte[] encode(MetadataEntry entry) {
     boolean needsFormat5 =
         entry.hasBatches() || entry.tokenOffset() > 0 || !entry.creation().equals(Creation.FIRST);
-    int formatVersion = needsFormat5 ? 5 : entry.opening().isKnown() ? 4 : 3;
+    int formatVersion =
+        !entry.boundaries().isEmpty() ? 6 : needsFormat5 ? 5 : entry.opening().isKnown() ? 4 : 3;
     boolean hasOpenings = formatVersion >= 4;
     return Wire.encode(
         out -> {
@@ -64,6 +67,9 @@ public final class MetadataEntryCodec {
           writeArchives(out, entry.history().archives());
           writeFields(out, entry.history().oldestResolvableEpoch());
           writeRanges(out, entry.history().ranges(), hasOpenings);
+          if (formatVersion >= 6) {
+            Wire.writeList(out, entry.boundaries(), MetadataEntryCodec::writeBoundary);
+          }
           if (formatVersion >= 5) {
             writeFields(out, entry.tokenOffset());
             writeFields(out, entry.hasBatches() ? 1 : 0);
@@ -221,6 +227,21 @@ public final class MetadataEntryCodec {
     }
   }
 
+  private static void writeBoundary(HistoryBoundary boundary, ByteBuf out) {
+    writeFields(
+        out,
+        boundary.historyNumber(),
+        boundary.epoch(),
+        boundary.startSequence(),
+        boundary.previousEpoch(),
+        boundary.previousStartSequence());
+  }
+
+  private static HistoryBoundary readBoundary(ByteBuf in) {
+    return new HistoryBoundary(
+        readDelta(in, 0), readDelta(in, 0), readDelta(in, 0), readDelta(in, 0), readDelta(in, 0));
+  }
+
   private static void writeFields(ByteBuf out, long... values) {
     for (long value : values) {
       Wire.writeVarLong(out, value);
@@ -267,6 +288,7 @@ public final class MetadataEntryCodec {
             formatVersion < 4 ? Opening.UNKNOWN : new OpeningCodec().readOpening(in),
             formatVersion < 4 ? 0 : Wire.readVarLong(in),
             readHistory(in, formatVersion),
+            formatVersion < 6 ? List.of() : Wire.readList(in, MetadataEntryCodec::readBoundary),
             formatVersion < 5 ? 0 : readDelta(in, 0),
             formatVersion >= 5 && Wire.readVarLong(in) != 0,
             formatVersion < 5 ? Creation.FIRST : new Creation(readDelta(in, 0), readDelta(in, 0)));
@@ -371,6 +393,16 @@ public final class MetadataEntryCodec {
       check(
           range.epoch() < entry.epoch() && range.endSequence() <= entry.epochStartSequence(),
           "a range does not precede the entry's epoch");
+    }
+    long historyNumber = 0;
+    for (HistoryBoundary boundary : entry.boundaries()) {
+      check(
+          boundary.historyNumber() > historyNumber
+              && boundary.epoch() <= entry.epoch()
+              && boundary.previousStartSequence() <= boundary.startSequence()
+              && boundary.startSequence() <= entry.epochStartSequence(),
+          "a history boundary is out of order");
+      historyNumber = boundary.historyNumber();
     }
     long coveredEnd = entry.retainedSequence();
     for (Archive archive : entry.history().archives()) {

@@ -20,6 +20,7 @@ class ClusterStateChecksumTest {
             List.of(
                 base,
                 base.withVersion(2),
+                base.startHistory(),
                 base.withIsRestored(true),
                 base.withTombstoneGeneration(2),
                 base.withConsumers(ConsumerRegistry.UNMIGRATED),

@@ -153,7 +153,8 @@ final class MessageGenerator {
             zones,
             nodes,
             generateList(1, generateMembership))
-        .withIsRestored(random.nextBoolean());
+        .withIsRestored(random.nextBoolean())
+        .withHistoryNumber(random.nextBoolean() ? 0 : generateLong());
   }
 
   /** Returns a non-negative value whose encoded length is about uniform. */

@@ -36,7 +36,7 @@ final class DiskTrust {
       NodeInfo node = trusted.getNode(nodeId);
       trusted = trusted.withNode(node.raiseMinDiskIncarnation(Math.min(1, node.incarnation())));
     }
-    return trusted;
+    return trusted.startHistory();
   }
 
   /** Like {@link #trustDisks(ClusterState, TrustDisks)}, but does not validate {@code request}. */

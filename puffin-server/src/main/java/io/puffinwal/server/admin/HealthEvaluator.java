@@ -8,6 +8,7 @@ import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.NodeReport;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -247,12 +248,14 @@ public final class HealthEvaluator {
   private void checkReplication(List<NodeStatus> nodes) {
     Set<String> synchronizedNodeIds = poll.findSynchronizedNodeIds();
     List<String> unsynchronizedNodeIds = new ArrayList<>();
+    Set<String> incompleteZones = new HashSet<>();
     for (NodeStatus status : nodes) {
       NodeReport report = status.report();
       if (report == null || status.voterCount() == 0) {
         continue;
       }
       if (report.missingRecordCount() > 0) {
+        incompleteZones.add(status.node().zone());
         addCause(
             HealthCause.Kind.RECORDS_MISSING,
             "Node %s (zone %s) has yet to copy %d records%s"
@@ -265,6 +268,11 @@ public final class HealthEvaluator {
       if (!synchronizedNodeIds.contains(status.node().id())) {
         unsynchronizedNodeIds.add(status.node().id());
       }
+    }
+    if (state.mayHaveGivenUpDisk() && incompleteZones.containsAll(state.zones())) {
+      addCause(
+          HealthCause.Kind.RECORDS_MISSING,
+          "Every zone lacks records. If their counts do not fall, a given-up disk may have had the only copy. Unless it can return, run 'puffin consumer skip NAME LOG' for each consumer that fails at them, and truncate them");
     }
     if (!unsynchronizedNodeIds.isEmpty()) {
       addCause(

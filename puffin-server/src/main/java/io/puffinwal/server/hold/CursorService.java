@@ -2,6 +2,7 @@ package io.puffinwal.server.hold;
 
 import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
@@ -83,7 +84,10 @@ public final class CursorService {
         request.segmentIds().stream().map(id -> computeLimit(id, entries)).toList());
   }
 
-  /** A segment's start is the same in every entry that lists it, committed or not. */
+  /**
+   * A segment's start is the same in every entry that lists it, committed or not. An entry that is
+   * older than a cursor only lowers the limit.
+   */
   private ReleaseLimits.Limit computeLimit(
       QuorumLogId segmentId, Map<LogName, @Nullable MetadataEntry> entries) {
     ClusterState state = context.cluster().getState();
@@ -100,7 +104,7 @@ public final class CursorService {
     Cursors cursors = metadataLog.getState().cursors();
     long minSequence = Long.MAX_VALUE;
     for (ConsumerRegistration consumer : state.consumers().listByLog(segmentId.name())) {
-      minSequence = Math.min(minSequence, cursors.getSequence(consumer.ids()));
+      minSequence = Math.min(minSequence, entry.findCommonEnd(cursors.getPosition(consumer.ids())));
     }
     for (Segment segment : entry.segments()) {
       if (segment.epoch() == segmentId.epoch() && segment.ordinal() == segmentId.ordinal()) {
@@ -271,7 +275,10 @@ public final class CursorService {
 
     /** A client's cursor creates no replica. A migrated one must not wait for its log's repair. */
     private void storeCursor(QuorumLogId id, StoreCursors.Cursor cursor) {
+      boolean isTagged = !context.cluster().getState().hasHistoryNumbers();
+      LogPosition position = cursor.getPosition();
       if (!partition.isServing()
+          || (isTagged && position.historyNumber() > 0)
           || partition.getMemberId() != memberId
           || !table.isStateLoaded(id)
           || (!isMigration && table.getState(id).entry().length == 0)) {
@@ -281,7 +288,10 @@ public final class CursorService {
       Cursors previous = table.getState(id).cursors();
       Cursors cursors =
           previous
-              .mergeWith(Cursors.of(request.consumerId(), cursor.sequence(), cursor.epoch()))
+              .mergeWith(
+                  isTagged
+                      ? Cursors.ofTagged(request.consumerId(), position)
+                      : Cursors.of(request.consumerId(), position))
               .removeIf(droppedIds::contains, context.cluster().getState().version());
       String limitRefusal =
           cursors.getSizeBytes() > previous.getSizeBytes()

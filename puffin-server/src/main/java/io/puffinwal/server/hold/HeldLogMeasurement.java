@@ -82,7 +82,9 @@ final class HeldLogMeasurement {
     Arrays.setAll(
         startSequences,
         index ->
-            Math.max(entry.retainedSequence(), cursors.getSequence(consumers.get(index).ids())));
+            Math.max(
+                entry.retainedSequence(),
+                entry.findMaxCommonEnd(cursors.getPosition(consumers.get(index).ids()))));
     MetadataEntries.createArchiveLoader(context, name)
         .loadArchives(
             entry,

@@ -1,5 +1,6 @@
 package io.puffinwal.server.hold;
 
+import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
@@ -11,7 +12,6 @@ import io.puffinwal.server.replica.MetadataEntries;
 import io.puffinwal.server.replica.NodeContext;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /**
  * R26: finds the consumers whose cursor exceeds the end of a log. Single use.
@@ -35,28 +35,28 @@ final class LostCursorQuery {
   void start() {
     readMetadataLog(
         cursorState ->
-            readMetadataLog(
-                entryState ->
-                    readEndSequence(
-                        entryState,
-                        end -> onConsumerIds.accept(cursorState.cursors().listIdsAbove(end)))));
+            readMetadataLog(entryState -> compareCursors(cursorState.cursors(), entryState)));
   }
 
   private void readMetadataLog(Consumer<ReplicaState> onState) {
     readState(context.cluster().getState().getMetadataLogId(name), onState);
   }
 
-  private void readEndSequence(ReplicaState metadataLog, LongConsumer onEndSequence) {
+  private void compareCursors(Cursors cursors, ReplicaState metadataLog) {
     MetadataEntry entry = MetadataEntries.decodeEntry(metadataLog);
     Segment segment = entry == null ? null : entry.findOpenSegment();
     // A stored entry can predate the validation of its partitions.
-    if (segment == null
+    if (entry == null
+        || segment == null
         || segment.partition() >= context.cluster().getState().partitions().size()) {
       onConsumerIds.accept(List.of());
     } else {
       readState(
           segment.getId(name),
-          state -> onEndSequence.accept(segment.startSequence() + state.position().end()));
+          state ->
+              onConsumerIds.accept(
+                  cursors.listIdsAbove(
+                      entry.getHistoryNumber(), segment.startSequence() + state.position().end())));
     }
   }
 

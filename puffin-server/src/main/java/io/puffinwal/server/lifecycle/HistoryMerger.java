@@ -53,6 +53,8 @@ final class HistoryMerger {
         .withTombstoneGeneration(
             states.stream().mapToLong(ClusterState::tombstoneGeneration).max().orElseThrow())
         .withFeatureLevel(states.stream().mapToInt(ClusterState::featureLevel).max().orElseThrow())
+        .withHistoryNumber(
+            states.stream().mapToLong(ClusterState::historyNumber).max().orElseThrow())
         .withIsRestored(states.stream().anyMatch(ClusterState::isRestored))
         .withNodes(nodes)
         .withConsumers(

@@ -166,7 +166,10 @@ final class RebuildPlanner {
         List.copyOf(failureByUnknownAddress.keySet()),
         isNeeded
             ? createState(
-                latest, selectVersion.applyAsLong(computeUsedVersion(latest)), hasRivalHistories)
+                latest,
+                selectVersion.applyAsLong(computeUsedVersion(latest)),
+                hasRivalHistories,
+                acceptsUnreachable)
             : latest,
         List.copyOf(heads));
   }
@@ -347,7 +350,8 @@ final class RebuildPlanner {
         || sources.coversAllQuorums(this::isReached);
   }
 
-  private ClusterState createState(ClusterState latest, long version, boolean hasRivalHistories) {
+  private ClusterState createState(
+      ClusterState latest, long version, boolean hasRivalHistories, boolean acceptsUnreachable) {
     if (version > RebuildPromise.MAX_VERSION) {
       throw new ClusterOperationException(
           "Earlier rebuilds have exhausted the generations; nothing was changed: version=%d maxVersion=%d. Export the logs, and import them into a new cluster."
@@ -366,8 +370,12 @@ final class RebuildPlanner {
               .raiseMinDiskIncarnation(
                   isGivenUp ? version : mergeMinDiskIncarnations(nodeId, version));
         });
-    return latest
-        .withVersion(version)
+    ClusterState renumbered = latest.withVersion(version);
+    // R26: a fork that looks lossless may still hide the rollback of all disks of a partition, and
+    // an unreachable node may be the only one that knows a later state.
+    boolean mayLoseRecords =
+        isForked() || acceptsUnreachable || !nodes.keySet().stream().allMatch(this::isReached);
+    return (mayLoseRecords ? renumbered.startHistory() : renumbered)
         .withTombstoneGeneration(version)
         .withNodes(nodes)
         .withConsumers(

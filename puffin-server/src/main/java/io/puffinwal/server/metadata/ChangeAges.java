@@ -21,8 +21,8 @@ public final class ChangeAges {
   static final int MAX_AGE = Byte.MAX_VALUE;
 
   /**
-   * A delta refers to nodes by index, and omits the consumers and the feature level, so it cannot
-   * span a change of any of these.
+   * A delta refers to nodes by index, and omits the consumers, the feature level and the history
+   * number, so it cannot span a change of any of these.
    */
   private final byte nodeSetAge;
 
@@ -55,7 +55,8 @@ public final class ChangeAges {
     if (!state.nodes().keySet().equals(next.nodes().keySet())
         || !state.consumers().equals(next.consumers())
         || state.isRestored() != next.isRestored()
-        || state.featureLevel() != next.featureLevel()) {
+        || state.featureLevel() != next.featureLevel()
+        || state.historyNumber() != next.historyNumber()) {
       return new ChangeAges(next);
     }
     var ages = new ChangeAges(next, addToAge(nodeSetAge, 1));

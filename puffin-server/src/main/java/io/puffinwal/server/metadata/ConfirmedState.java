@@ -6,6 +6,7 @@ import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,6 +43,10 @@ public final class ConfirmedState {
   /** Returns 0 until this process has confirmed a state. */
   public long getVersion() {
     return confirmed == null ? 0 : confirmed.state().version();
+  }
+
+  public StateNotice createNotice() {
+    return new StateNotice(getVersion(), confirmed == null ? 0 : confirmed.state().historyNumber());
   }
 
   /** Passes the response to {@code request} to {@code onResponse}, possibly during this call. */

@@ -50,7 +50,7 @@ public final class ReplicaLimit {
   private static final int LONG_LOG_SEGMENT_COUNT = 16;
 
   /** The cursors' own budget, as a fraction of the limit and in addition to it. */
-  private static final double CURSOR_BUDGET_RATIO = 1.0 / 4;
+  private static final double CURSOR_BUDGET_RATIO = 1.0 / 2;
 
   /** Bounds the cursors that held segments admit. No new segment raises the usage this far. */
   private static final double MAX_CURSOR_USED_RATIO = 19.0 / 16;

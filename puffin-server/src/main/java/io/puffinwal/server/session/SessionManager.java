@@ -205,6 +205,7 @@ public final class SessionManager {
     private final EventLoop.Timer silenceTimer;
     private final List<Runnable> closeListeners = new ArrayList<>();
     private Connection connection;
+    private long announcedHistoryNumber;
 
     /** Null until the handshake. */
     private FlowControl.@Nullable Gate gate;
@@ -263,7 +264,7 @@ public final class SessionManager {
 
     private void handleRequest(long requestId, Message message) {
       if (message instanceof Ping) {
-        account.sendMessage(requestId, new StateNotice(cluster.getConfirmedState().getVersion()));
+        account.sendMessage(requestId, cluster.getConfirmedState().createNotice());
       } else {
         account.recordRequest();
         audit.startRequest(requestId, message);
@@ -460,9 +461,12 @@ public final class SessionManager {
       account.setWritabilityListener(listener);
     }
 
+    /** R26: a new history number must precede every later acknowledgement. */
     void announceState() {
-      if (isWritable()) {
-        account.sendMessage(0, new StateNotice(cluster.getConfirmedState().getVersion()));
+      StateNotice notice = cluster.getConfirmedState().createNotice();
+      if (isWritable() || notice.historyNumber() != announcedHistoryNumber) {
+        announcedHistoryNumber = notice.historyNumber();
+        account.sendMessage(0, notice);
       }
     }
 

@@ -87,6 +87,23 @@ class RebuildPlannerTest {
   }
 
   @Test
+  void startsAHistoryOnlyAfterAForkOrWithUnreachableNodes() {
+    StoredClusterState first =
+        StoredClusterState.createFirst(
+            ClusterStates.completeJoins(ClusterStates.createInitial(3, 1, 1), _ -> true));
+    StoredClusterState fork = first.createSuccessor(first.state(), 1);
+    StoredClusterState otherFork = first.createSuccessor(first.state(), 2);
+
+    assertThat(rebuildFromCopies(false, fork, fork, first).historyNumber()).isZero();
+    assertThat(
+            List.of(
+                rebuildFromCopies(false, fork, fork, otherFork),
+                rebuildFromCopies(true, fork, fork, first),
+                rebuildFromCopies(true, fork, fork)))
+        .allMatch(state -> state.historyNumber() > state.version());
+  }
+
+  @Test
   void refusesRivalJoinsOfAnUnmigratedHistory() {
     ClusterState initial = createInitialState(1).withConsumers(ConsumerRegistry.UNMIGRATED);
     StoredClusterState first = StoredClusterState.createFirst(initial);
@@ -100,6 +117,11 @@ class RebuildPlannerTest {
 
   /** Nodes a1, b1 and c1 answer with {@code states}, in that order; the others are destroyed. */
   private static ClusterState rebuildFromCopies(StoredClusterState... states) {
+    return rebuildFromCopies(/* acceptsUnreachable= */ true, states);
+  }
+
+  private static ClusterState rebuildFromCopies(
+      boolean acceptsUnreachable, StoredClusterState... states) {
     SortedMap<String, NodeCopy> copies = new TreeMap<>();
     for (StoredClusterState stored : states) {
       copies.put(
@@ -107,7 +129,7 @@ class RebuildPlannerTest {
           new NodeCopy(Status.STARTING, /* refusesStore= */ true, 0, stored, 0));
     }
     return new RebuildPlanner(copies, Map.of(), null)
-        .createPlan(/* acceptsUnreachable= */ true, Instant.EPOCH)
+        .createPlan(acceptsUnreachable, Instant.EPOCH)
         .state();
   }
 

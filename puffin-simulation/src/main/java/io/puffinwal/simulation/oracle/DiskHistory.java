@@ -40,6 +40,8 @@ public final class DiskHistory {
 
   private static final int MAX_LEVEL_5_ENTRY_FORMAT = 4;
 
+  private static final int MAX_LEVEL_6_ENTRY_FORMAT = 5;
+
   final String nodeId;
 
   long incarnation;
@@ -230,6 +232,14 @@ public final class DiskHistory {
         Invariant.FEATURE_LEVEL,
         host,
         "stores an entry whose format needs feature level 6:",
+        id);
+    oracle.require(
+        entry.length == 0
+            || entry[RecordBatch.RECORD_HEADER_BYTES] <= MAX_LEVEL_6_ENTRY_FORMAT
+            || oracle.getMaxFeatureLevel() >= Release.RELEASE_041_FEATURE_LEVEL,
+        Invariant.FEATURE_LEVEL,
+        host,
+        "stores an entry whose format needs feature level 7:",
         id);
   }
 

@@ -58,11 +58,17 @@ public final class Violation extends RuntimeException {
      */
     CONSUMER,
 
-    /**
-     * Also after a false statement to {@code trust-disks}, a consumer, tail or standby fails or
-     * receives records again, and never skips one. After true statements it does neither.
-     */
+    /** Also after a false statement to {@code trust-disks}, a consumer skips no record. */
     NO_SKIPPED_RECORD,
+
+    /** After a false statement, a tail or standby fails before it continues a lost record. */
+    NO_KEPT_LOST_RECORD,
+
+    /** After a false statement, each reader reaches the log's end or gets an error. */
+    NO_SILENT_STALL,
+
+    /** After true statements, nothing reports a loss or repeats a record, and every log works. */
+    HARMLESS_TRUE_STATEMENT,
     TIMESTAMP,
     /**
      * R30: no position, page or truncation point is inside a batch, and each record states its

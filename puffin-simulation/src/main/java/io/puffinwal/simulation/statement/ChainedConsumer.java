@@ -3,6 +3,7 @@ package io.puffinwal.simulation.statement;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
 import io.puffinwal.simulation.statement.RunContext.Application;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class ChainedConsumer {
   private final double restartChance;
   private final double maxDelayMillis;
   private boolean isRegistered;
+  private final Set<String> failures = new HashSet<>();
 
   /** {@code checksPredecessors} requires that the registration precedes every truncation. */
   ChainedConsumer(
@@ -52,6 +54,12 @@ final class ChainedConsumer {
     return receivedIds.contains(recordId);
   }
 
+  /** Returns true if a failure has told the operator to skip records of {@code logName}. */
+  boolean needsSkip(String logName) {
+    String command = "'puffin consumer skip %s %s'".formatted(name, logName);
+    return failures.stream().anyMatch(failure -> failure.contains(command));
+  }
+
   void startInstance() {
     Set<Long> excludedIds = Set.copyOf(committedIds);
     context.handleResult(
@@ -65,6 +73,7 @@ final class ChainedConsumer {
 
   private void handleFailure(Throwable failure) {
     context.checkFailure("consumer " + name, failure);
+    failures.add(failure.toString());
     context.scheduleTask(application, 3000, this::startInstance);
   }
 
@@ -107,9 +116,11 @@ final class ChainedConsumer {
       context.scheduler.writeTrace("received:", values);
       context.require(
           !checksPredecessors || hasReceived(chained.predecessorId()),
+          Invariant.NO_SKIPPED_RECORD,
           "A consumer has skipped a record: " + values);
       context.require(
           context.rollbackCount > 0 || !excludedIds.contains(chained.id()),
+          Invariant.HARMLESS_TRUE_STATEMENT,
           "A committed record is delivered again after true statements: " + values);
       receivedIds.add(chained.id());
     }

@@ -3,6 +3,8 @@ package io.puffinwal.simulation.statement;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.RecordPosition;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
 import io.puffinwal.simulation.statement.RunContext.Application;
 import java.util.List;
 import java.util.concurrent.Flow;
@@ -42,7 +44,30 @@ final class ChainedFollower implements Flow.Subscriber<List<LogRecord>> {
 
   /** Follows the log, and takes it over after a random delay. */
   void startStandby(long startSequence) {
-    LogStandby standby = application.client().openStandby(logName, startSequence, this::onNext);
+    scheduleTakeover(application.client().openStandby(logName, startSequence, this::onNext));
+  }
+
+  /**
+   * Continues a state that ends with {@code page}: from its position, or else from its end
+   * sequence, which requires that this follower's client has read it, and has not reported its loss
+   * to another read.
+   */
+  void continuePage(List<LogRecord> page, boolean isTail, boolean isOfOtherClient) {
+    boolean passesPosition = isOfOtherClient || context.hasFailedRead(application, logName);
+    onNext(page);
+    RecordPosition position = RecordPosition.ofPage(page);
+    if (passesPosition && isTail) {
+      application.client().openReader(logName).tailRecordsAfter(position).subscribe(this);
+    } else if (passesPosition) {
+      scheduleTakeover(application.client().openStandbyAfter(logName, position, this::onNext));
+    } else if (isTail) {
+      startTail(position.endSequence());
+    } else {
+      startStandby(position.endSequence());
+    }
+  }
+
+  private void scheduleTakeover(LogStandby standby) {
     context.scheduleTask(application, 20_000, () -> takeOverLog(standby));
   }
 
@@ -63,6 +88,7 @@ final class ChainedFollower implements Flow.Subscriber<List<LogRecord>> {
         id -> {
           context.require(
               !isBehind(id),
+              Invariant.NO_KEPT_LOST_RECORD,
               "A standby has taken over with a lost record: log=%s lastId=%d logLastId=%d"
                   .formatted(logName, lastId, id));
           new ChainedWriter(context, application, writer, id).appendContinuously(300);
@@ -80,6 +106,7 @@ final class ChainedFollower implements Flow.Subscriber<List<LogRecord>> {
       ChainedRecord chained = ChainedRecord.decode(record);
       context.require(
           lastId == UNKNOWN_ID || chained.predecessorId() == lastId,
+          Invariant.NO_KEPT_LOST_RECORD,
           "A tail has skipped a record: log=%s lastId=%d record=%s payload=%s"
               .formatted(logName, lastId, record, chained));
       lastId = chained.id();
@@ -89,12 +116,12 @@ final class ChainedFollower implements Flow.Subscriber<List<LogRecord>> {
   @Override
   public void onError(Throwable cause) {
     hasFailed = true;
-    context.checkFailure("follower of " + logName, cause);
+    context.checkReadFailure(application, logName, cause);
   }
 
   @Override
   public void onComplete() {
-    context.require(false, "A tail has completed: log=" + logName);
+    context.require(false, Invariant.NO_UNEXPECTED_ERROR, "A tail has completed: log=" + logName);
   }
 
   @Override

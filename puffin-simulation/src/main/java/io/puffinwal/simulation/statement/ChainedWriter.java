@@ -68,7 +68,8 @@ final class ChainedWriter {
             onId.accept(ChainedRecord.decode(records.getFirst()).id());
           }
         },
-        _ -> {
+        failure -> {
+          context.checkReadFailure(application, writer.getName(), failure);
           Long id =
               context.acknowledgedIds.get(
                   new RunContext.RecordKey(writer.getName(), end - 1, rollbackCount));

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One run of up to three outages that {@code trust-disks} ends. Most statements are false: the
  * trusted disk was rolled back, so acknowledged records and metadata entries are lost. That breaks
- * the premise of the oracle, so the run checks only {@link Invariant#NO_SKIPPED_RECORD}.
+ * the premise of the oracle, so the run checks only {@link Invariant#NO_SKIPPED_RECORD} and the
+ * three invariants after it.
  */
 public final class FalseStatementRun {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
@@ -125,6 +126,10 @@ public final class FalseStatementRun {
     context.handleResult(
         application.client().openReader(logName).getRange(),
         range -> {
+          if (random.drawChance(0.3)) {
+            continueLastRecord(application, logName, range.endSequenceExclusive(), isTail);
+            return;
+          }
           long startSequence =
               random.drawChance(0.3)
                   ? range.endSequenceExclusive()
@@ -137,6 +142,26 @@ public final class FalseStatementRun {
           }
         },
         _ -> {});
+  }
+
+  /** Reads the last record, and follows the log from there after a delay that may span a loss. */
+  private void continueLastRecord(
+      Application reader, String logName, long endSequence, boolean isTail) {
+    boolean isOfOtherClient = random.drawChance(0.5);
+    Application application = isOfOtherClient ? pickApplication() : reader;
+    var follower = new ChainedFollower(context, application, logName);
+    context.handleResult(
+        reader
+            .client()
+            .openReader(logName)
+            .readRecords(Math.max(0, endSequence - 1), endSequence, 1),
+        page -> {
+          if (!page.isEmpty()) {
+            context.scheduleTask(
+                application, 15_000, () -> follower.continuePage(page, isTail, isOfOtherClient));
+          }
+        },
+        failure -> context.checkReadFailure(reader, logName, failure));
   }
 
   /**
@@ -255,7 +280,7 @@ public final class FalseStatementRun {
     finalIds.values().removeIf(id -> !newConsumer.hasReceived(id));
     if (context.rollbackCount == 0 && finalIds.size() < logNames.size()) {
       throw new Violation(
-          Invariant.NO_SKIPPED_RECORD,
+          Invariant.HARMLESS_TRUE_STATEMENT,
           "A log cannot be written or read after true statements: logNames=%s usableLogNames=%s"
               .formatted(logNames, finalIds.keySet()),
           null);
@@ -266,7 +291,7 @@ public final class FalseStatementRun {
     String laggingReader = findLaggingReader(finalIds, newConsumer);
     if (laggingReader != null) {
       throw new Violation(
-          Invariant.NO_SKIPPED_RECORD,
+          Invariant.NO_SILENT_STALL,
           "A reader has neither failed nor received the final record: " + laggingReader,
           null);
     }
@@ -276,7 +301,7 @@ public final class FalseStatementRun {
       Map<String, Long> finalIds, ChainedConsumer newConsumer) {
     for (Map.Entry<String, Long> last : finalIds.entrySet()) {
       for (ChainedConsumer consumer : consumers) {
-        if (!consumer.hasReceived(last.getValue())) {
+        if (!consumer.hasReceived(last.getValue()) && !consumer.needsSkip(last.getKey())) {
           return consumer + " log=" + last.getKey();
         }
       }

@@ -46,6 +46,8 @@ final class RunContext {
   /** Gives the next owner of a deleted log the id of the last record, which it cannot read. */
   final Map<RecordKey, Long> acknowledgedIds = new HashMap<>();
 
+  private final List<Map.Entry<Application, String>> failedReads = new ArrayList<>();
+
   RunContext(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
@@ -110,13 +112,28 @@ final class RunContext {
     scheduler.writeTrace(source, "fails:", failure);
     if (failure instanceof ClosedException && failure.toString().contains("has lost")) {
       reportedLossCount++;
-      require(rollbackCount > 0, source + " reports a loss after true statements: " + failure);
+      require(
+          rollbackCount > 0,
+          Invariant.HARMLESS_TRUE_STATEMENT,
+          source + " reports a loss after true statements: " + failure);
     }
   }
 
-  void require(boolean isValid, String message) {
+  /** The same, for a read. Its client then accepts a bare sequence of a replacement again. */
+  void checkReadFailure(Application application, String logName, Throwable failure) {
+    checkFailure("read of " + logName, failure);
+    if (failure instanceof ClosedException) {
+      failedReads.add(Map.entry(application, logName));
+    }
+  }
+
+  boolean hasFailedRead(Application application, String logName) {
+    return failedReads.contains(Map.entry(application, logName));
+  }
+
+  void require(boolean isValid, Invariant invariant, String message) {
     if (!isValid) {
-      scheduler.reportViolation(Invariant.NO_SKIPPED_RECORD, message);
+      scheduler.reportViolation(invariant, message);
     }
   }
 }

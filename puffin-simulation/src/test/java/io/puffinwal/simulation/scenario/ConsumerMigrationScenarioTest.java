@@ -149,7 +149,7 @@ class ConsumerMigrationScenarioTest extends ConsumerScenario {
     List<Long> ids = cluster.getState().consumers().registrations().getFirst().ids();
     assertThat(cluster.listNodes())
         .flatMap(node -> List.copyOf(node.getStore().listLogs()))
-        .map(stored -> stored.getState().cursors().getSequence(ids))
+        .map(stored -> stored.getState().cursors().getPosition(ids).sequence())
         .filteredOn(sequence -> sequence > 0)
         .containsExactly(6L, 6L, 6L);
   }

@@ -256,7 +256,7 @@ class CursorLimitScenarioTest extends ConsumerScenario {
   private boolean storesDroppedCursor(SimulatedNode node) {
     List<Long> droppedIds = cluster.getState().consumers().droppedIds();
     return node.getStore().listLogs().stream()
-        .anyMatch(stored -> stored.getState().cursors().getSequence(droppedIds) > 0);
+        .anyMatch(stored -> stored.getState().cursors().getPosition(droppedIds).sequence() > 0);
   }
 
   private Runnable suspendSynchronization() {

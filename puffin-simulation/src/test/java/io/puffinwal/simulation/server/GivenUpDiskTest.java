@@ -4,19 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
-import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
@@ -24,39 +28,25 @@ import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ResetConsumers;
-import io.puffinwal.protocol.message.Result;
-import io.puffinwal.protocol.message.StoreCursors;
-import io.puffinwal.protocol.message.StoreCursorsResponse;
-import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
-import io.puffinwal.runtime.Connection;
-import io.puffinwal.runtime.Network;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
-import io.puffinwal.storage.disk.MemoryDisk;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** R22: the segments that only the metadata on a given-up disk may list. */
-class GivenUpDiskTest extends RebuildFixture {
+/** R22 and R26: the segments, readers and writers of logs after an operator has given up a disk. */
+class GivenUpDiskTest extends LossFixture {
   private static final QuorumLogId UNLISTED_ID = new QuorumLogId(LogName.of("log-0"), 0, 1, 7);
   private static final Duration COLLECTION_DURATION = Duration.ofSeconds(30);
-
-  /** The consumer's id before the loss. */
-  private long consumerId;
 
   private long lostEpoch;
 
@@ -105,7 +95,7 @@ class GivenUpDiskTest extends RebuildFixture {
     String name = findLog(0);
     assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
 
-    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
+    assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("replacement");
   }
 
   @Test
@@ -177,161 +167,56 @@ class GivenUpDiskTest extends RebuildFixture {
     assertThat(listPayloads(pollPages(consumer))).containsExactly("next");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The commit has no epoch, and the open has not seen it",
-      withExceptions = AssertionError.class)
-  void commitAfterTheNextOpenSkipsNoReplacement() {
-    LogConsumer consumer = loseDeliveredRecord(/* isCommitted= */ false);
-    consumer.close();
-    String name = findLog(0);
-    assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
-
-    storeCursor(name, 2, /* epoch= */ 0, IntStream.range(0, 3));
-
-    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The commit has no epoch, and the open has not seen it",
-      withExceptions = AssertionError.class)
-  void cursorOfAVoterThatMissedTheNextOpenSkipsNoReplacement() {
+  /** A cursor that was stored below feature level 7 may have no epoch. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void commitAfterTheNextOpenSkipsNoReplacement(boolean hasEpoch, boolean opensAgain) {
     loseDeliveredRecord(/* isCommitted= */ false).close();
     String name = findLog(0);
-    String nodeId = getVoterId(0);
-    storeCursor(name, 2, /* epoch= */ 0, IntStream.of(0));
-    cluster.killNode(nodeId);
     assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
-
-    startNodes(List.of(nodeId));
-
-    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
-  }
-
-  /** With a later open, the replacement is in a range of the entry's history. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void taggedCursorOfALostRecordStopsTheNextInstance(boolean opensAgain) {
-    loseDeliveredRecord(/* isCommitted= */ true).close();
-    String name = findLog(0);
-    LogWriter writer = waitForResult(createClientWithoutResets().openWriter(name));
-    waitForResult(writer.appendRecord("replacement".getBytes(UTF_8)));
     if (opensAgain) {
       openAndAppend(name, "next");
     }
 
-    assertThatThrownBy(() -> pollPages(openConsumer(name)))
-        .hasMessageContaining("lost a committed record");
+    storeCursor(name, 2, hasEpoch ? lostEpoch : 0, IntStream.range(0, 3));
 
-    waitForResult(createClient().dropConsumer("warehouse"));
-    assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement");
+    assertThat(listPayloads(pollPages(openConsumer(name)))).startsWith("replacement");
   }
 
-  @Test
-  void taggedCommitAfterTheNextOpenStopsTheNextInstance() {
-    loseDeliveredRecord(/* isCommitted= */ false).close();
-    String name = findLog(0);
-    assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
-
-    storeCursor(name, 2, lostEpoch, IntStream.range(0, 3));
-
-    assertThatThrownBy(() -> pollPages(openConsumer(name)))
-        .hasMessageContaining("lost a committed record");
-  }
-
-  @Test
-  void taggedCursorOfAVoterThatMissedTheNextOpenStopsTheNextInstance() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorOfAVoterThatMissedTheNextOpenSkipsNoReplacement(boolean hasEpoch) {
     loseDeliveredRecord(/* isCommitted= */ false).close();
     String name = findLog(0);
     String nodeId = getVoterId(0);
-    storeCursor(name, 2, lostEpoch, IntStream.of(0));
+    storeCursor(name, 2, hasEpoch ? lostEpoch : 0, IntStream.of(0));
     cluster.killNode(nodeId);
     assertThat(appendInPartition(0, name, "replacement")).isEqualTo(1);
 
     startNodes(List.of(nodeId));
 
-    assertThatThrownBy(() -> pollPages(openConsumer(name)))
-        .hasMessageContaining("lost a committed record");
+    assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("replacement");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The replacement has the epoch of the lost record, and so its tag",
-      withExceptions = AssertionError.class)
-  void taggedCommitInARepeatedEpochStopsTheNextInstance() {
+  void commitInARepeatedEpochSkipsNoReplacement() {
     repeatLostEpochs(1).close();
     String name = findLog(0);
     long epoch = runClient(client -> client.openReader(name).getRange()).epoch();
 
     storeCursor(name, 2, epoch, IntStream.range(0, 2));
 
-    assertThatThrownBy(() -> pollPages(openConsumer(name)))
-        .hasMessageContaining("lost a committed record");
+    assertThat(listPayloads(pollPages(openConsumer(name)))).endsWith("replacement");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The instance does not load the archive of the cursor's last record",
-      withExceptions = AssertionError.class)
-  void taggedCursorInAnArchivedEpochStopsTheNextInstance() {
-    String name = storeLostCursorAtArchiveEnd(/* isForgotten= */ false);
-
-    assertThatThrownBy(() -> pollPages(openConsumer(name)))
-        .hasMessageContaining("lost a committed record");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The entry has no range for the cursor's last record",
-      withExceptions = AssertionError.class)
-  void taggedCursorInAForgottenEpochStopsTheNextInstance() {
-    String name = storeLostCursorAtArchiveEnd(/* isForgotten= */ true);
-
-    assertThatThrownBy(() -> pollPages(openConsumer(name)))
-        .hasMessageContaining("lost a committed record");
-  }
-
-  /** Returns the log's name. An instance loads the archive of the cursor's next record. */
-  private String storeLostCursorAtArchiveEnd(boolean isForgotten) {
-    int lostRecordCount = 60;
-    loseDeliveredRecords(
-            lostRecordCount, /* isCommitted= */ false, this::createShortRetentionClient)
-        .close();
-    String name = findLog(0);
-    PuffinClient client = createShortRetentionClient();
-    writeEpochs(client, name, lostRecordCount);
-    var archive = readHistory(name).archives().getFirst();
-    if (archive.endSequence() > lostRecordCount) {
-      throw new IllegalStateException("Archive ends after the lost records: archive=" + archive);
-    }
-    storeCursor(name, archive.endSequence(), lostEpoch, IntStream.range(0, 3));
-    if (isForgotten) {
-      waitForResult(waitForResult(client.openWriter(name)).truncateLog(archive.endSequence()));
-      cluster.runFor(COLLECTION_DURATION);
-      writeEpochs(client, name, 300);
-      if (readHistory(name).oldestResolvableEpoch() <= archive.lastEpoch()) {
-        throw new IllegalStateException("Archive is not forgotten: archive=" + archive);
-      }
-    }
-    return name;
-  }
-
-  /** With 2 lost opens, the next epoch is below that of the delivered record. */
+  /** If the cursor released the truncated records, later opens would forget their epochs. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void tailFailsAfterALostEpoch(int lostOpenCount) {
-    startCluster(1, 1);
-    String name = findLog(0);
-    RecordingSubscriber tail = startTail(name);
-    loseEpochs(lostOpenCount, openConsumer(name));
+  @ValueSource(booleans = {false, true})
+  void cursorInAnArchivedEpochSkipsNoReplacement(boolean isTruncated) {
+    String name = storeLostCursorAtArchiveEnd(isTruncated);
 
-    assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
-    cluster.runFor(COLLECTION_DURATION);
-
-    assertThat(tail.payloads).containsExactly("record-0", "lost");
-    assertThat(tail.end).isCompletedExceptionally();
-    assertThat(tail.end.exceptionNow()).hasMessageContaining("lost a delivered record");
+    assertThat(pollPages(openConsumer(name)).getFirst().records().getFirst().sequence())
+        .isEqualTo(1);
   }
 
   @Test
@@ -348,9 +233,6 @@ class GivenUpDiskTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The replacement has the epoch of the lost record, and so its tag",
-      withExceptions = AssertionError.class)
   void lostPageOfAnEarlierInstanceCommitsNoReplacement() {
     startCluster(1, 1);
     String name = findLog(0);
@@ -370,9 +252,141 @@ class GivenUpDiskTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The log is created again with the epoch of the delivered record",
-      withExceptions = AssertionError.class)
+  void instanceThatHasDeliveredNoLostRecordReceivesTheReplacement() {
+    loseDeliveredRecord(/* isCommitted= */ true).close();
+    String name = findLog(0);
+    LogConsumer consumer = openConsumer(name);
+    assertThat(pollPages(consumer)).isEmpty();
+
+    appendInPartition(0, name, "replacement");
+
+    assertThat(listPayloads(pollPages(consumer))).containsExactly("replacement");
+  }
+
+  @Test
+  void lostCursorReleasesNoReplacement() {
+    loseDeliveredRecord(/* isCommitted= */ true).close();
+    String name = findLog(0);
+    LogWriter writer = waitForResult(createClient().openWriter(name));
+    waitForResult(writer.appendRecord("replacement".getBytes(UTF_8)));
+
+    waitForResult(writer.truncateLog(2));
+    cluster.runFor(COLLECTION_DURATION);
+
+    assertThat(waitForResult(createClient().listLogCursors(name)))
+        .map(ConsumerCursor::sequence)
+        .containsExactly(1L);
+    assertThatThrownBy(() -> waitForResult(writer.deleteLog())).hasMessageContaining("warehouse");
+    assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("replacement");
+  }
+
+  /** The log's end after the loss is not below the cursor, so only the epoch reveals the loss. */
+  @Test
+  void consumerReceivesAnUncommittedRecordThatALostOpenHadDiscarded() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    SimulatedProcess process = cluster.createProcess("writer");
+    LogWriter writer = waitForResult(createClient(process, 64).openWriter(name));
+    waitForResult(writer.appendRecord("committed".getBytes(UTF_8)));
+    LogConsumer consumer = openConsumer(name);
+    loseWrites(
+        0,
+        () -> {
+          String holderId = getVoterId(1);
+          cluster.cutLinks((from, to) -> from.equals("writer") && !to.equals(holderId));
+          var _ = writer.appendRecord("uncommitted".getBytes(UTF_8));
+          cluster.runFor(Duration.ofMillis(20));
+          process.pause();
+        },
+        () -> {
+          assertThat(openAndAppend(name, "lost")).isEqualTo(2);
+          assertThat(listPayloads(pollPages(consumer))).endsWith("lost");
+        });
+    consumer.close();
+    // The lost open and this one have the same epoch.
+    assertThat(openAndAppend(name, "next")).isEqualTo(3);
+
+    storeCursor(name, 3, writer.getEpoch() + 1, IntStream.range(0, 2));
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).endsWith("uncommitted", "next");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Release.MIN_FEATURE_LEVEL, Release.RELEASE_040_FEATURE_LEVEL})
+  void earlierFeatureLevelStoresOnlyTheFormatsOfItsRelease(int featureLevel) {
+    startCluster(1, 1);
+    cluster.changeState(state -> state.withFeatureLevel(featureLevel));
+    killNodes(List.of("a0", "b0"));
+    startNodes(List.of("a0"));
+    declareGone("b0", "a0");
+    String name = findLog(0);
+    LogConsumer consumer = openConsumer(name);
+
+    waitForResult(consumer.commitPages(pollPages(consumer)));
+
+    assertThat(cluster.getState().historyNumber()).isZero();
+    long id = cluster.getState().consumers().listByName("warehouse").getFirst().getId();
+    assertThat(readMetadataLog(name).cursors())
+        .isEqualTo(Cursors.ofTagged(id, new LogPosition(0, 1, 1)));
+  }
+
+  /** Returns the log's name. An instance loads the archive of the cursor's next record. */
+  private String storeLostCursorAtArchiveEnd(boolean isTruncated) {
+    int lostRecordCount = 60;
+    loseDeliveredRecords(
+            lostRecordCount, /* isCommitted= */ false, this::createShortRetentionClient)
+        .close();
+    String name = findLog(0);
+    PuffinClient client = createShortRetentionClient();
+    writeEpochs(client, name, lostRecordCount);
+    var archive = readHistory(name).archives().getFirst();
+    if (archive.endSequence() > lostRecordCount) {
+      throw new IllegalStateException("Archive ends after the lost records: archive=" + archive);
+    }
+    storeCursor(name, archive.endSequence(), lostEpoch, IntStream.range(0, 3));
+    if (isTruncated) {
+      waitForResult(waitForResult(client.openWriter(name)).truncateLog(archive.endSequence()));
+      cluster.runFor(COLLECTION_DURATION);
+      writeEpochs(client, name, 300);
+    }
+    return name;
+  }
+
+  /** With 2 lost opens, the next epoch is below that of the delivered record. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void tailFailsAfterALostEpoch(int lostOpenCount) {
+    startCluster(1, 1);
+    String name = findLog(0);
+    RecordingSubscriber tail = startTail(name, 0);
+    loseEpochs(lostOpenCount, openConsumer(name));
+
+    assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
+    cluster.runFor(COLLECTION_DURATION);
+
+    assertThat(tail.payloads).containsExactly("record-0", "lost");
+    assertThat(tail.end).isCompletedExceptionally();
+    assertThat(tail.end.exceptionNow()).hasMessageContaining("lost a delivered record");
+  }
+
+  /** Below feature level 7, an epoch is granted twice under one history number. */
+  @Test
+  void tailAndConsumerFailIfAnotherOpenerHasTheirEpochAndHistoryNumber() {
+    startCluster(1, 1);
+    cluster.changeState(state -> state.withFeatureLevel(Release.RELEASE_040_FEATURE_LEVEL));
+    String name = findLog(0);
+    RecordingSubscriber tail = startTail(name, 0);
+    LogConsumer consumer = loseEpochs(1, openConsumer(name));
+
+    assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
+    cluster.runFor(COLLECTION_DURATION);
+
+    assertThat(tail.payloads).containsExactly("record-0", "lost");
+    assertThat(tail.end.exceptionNow()).hasMessageContaining("lost a delivered record");
+    assertThatThrownBy(() -> pollPages(consumer)).hasMessageContaining("lost a delivered record");
+  }
+
+  @Test
   void runningConsumerFailsIfTheCreationOfItsLogIsLost() {
     startCluster(1, 1);
     LogConsumer consumer = openConsumer("new-");
@@ -404,9 +418,6 @@ class GivenUpDiskTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The takeover stops the tail, whose new query alone detects the loss",
-      withExceptions = AssertionError.class)
   void standbyFailsIfItsOpenPrecedesItsNewQuery() {
     startCluster(1, 1);
     String name = findLog(0);
@@ -441,7 +452,7 @@ class GivenUpDiskTest extends RebuildFixture {
   void tailContinuesAfterALostOpenWithoutRecords() {
     startCluster(1, 1);
     String name = findLog(0);
-    RecordingSubscriber tail = startTail(name);
+    RecordingSubscriber tail = startTail(name, 0);
     openConsumer(name);
     loseWrites(
         0,
@@ -461,7 +472,7 @@ class GivenUpDiskTest extends RebuildFixture {
   void tailContinuesAfterATrueStatement() {
     startCluster(1, 1);
     String name = findLog(0);
-    RecordingSubscriber tail = startTail(name);
+    RecordingSubscriber tail = startTail(name, 0);
     killNodes(List.of("a0", "b0"));
     startNodes(List.of("a0"));
 
@@ -561,10 +572,6 @@ class GivenUpDiskTest extends RebuildFixture {
     return nodeId;
   }
 
-  private String getVoterId(int zoneIndex) {
-    return cluster.getState().getMembership(0).members().get(zoneIndex).nodeId();
-  }
-
   private long getMissingRecordCount() {
     return cluster.getNode(getVoterId(0)).getGauges().repair().missingRecordCount();
   }
@@ -608,76 +615,6 @@ class GivenUpDiskTest extends RebuildFixture {
     return consumer;
   }
 
-  /** Returns a client whose {@link ResetConsumers} requests name no consumer. */
-  private PuffinClient createClientWithoutResets() {
-    return createInterceptedClient(
-        request ->
-            request instanceof ResetConsumers reset
-                ? new ResetConsumers(reset.id(), List.of())
-                : request);
-  }
-
-  /** {@code interceptor} replaces each request, or returns null to drop it. */
-  private PuffinClient createInterceptedClient(Function<Message, @Nullable Message> interceptor) {
-    SimulatedProcess process = cluster.createProcess("operator");
-    Network network = cluster.createNetwork(process);
-    return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
-        .build(
-            process,
-            (address, trafficClass, listener) ->
-                interceptRequests(network.connect(address, trafficClass, listener), interceptor));
-  }
-
-  private static Connection interceptRequests(
-      Connection connection, Function<Message, @Nullable Message> interceptor) {
-    return (Connection)
-        Proxy.newProxyInstance(
-            Connection.class.getClassLoader(),
-            new Class<?>[] {Connection.class},
-            (_, method, arguments) -> {
-              if (method.getName().equals("send") && arguments[1] instanceof Message request) {
-                Message replacement = interceptor.apply(request);
-                if (replacement == null) {
-                  return null;
-                }
-                arguments[1] = replacement;
-              }
-              return method.invoke(connection, arguments);
-            });
-  }
-
-  private RecordingSubscriber startTail(String name) {
-    var subscriber = new RecordingSubscriber();
-    createClient().openReader(name).tailRecords(0).subscribe(subscriber);
-    cluster.runFor(SETTLING_DURATION);
-    return subscriber;
-  }
-
-  private static final class RecordingSubscriber implements Flow.Subscriber<List<LogRecord>> {
-    final List<String> payloads = new ArrayList<>();
-    final CompletableFuture<Boolean> end = new CompletableFuture<>();
-
-    @Override
-    public void onSubscribe(Flow.Subscription subscription) {
-      subscription.request(Long.MAX_VALUE);
-    }
-
-    @Override
-    public void onNext(List<LogRecord> records) {
-      records.forEach(record -> payloads.add(new String(record.payload(), UTF_8)));
-    }
-
-    @Override
-    public void onError(Throwable cause) {
-      end.completeExceptionally(cause);
-    }
-
-    @Override
-    public void onComplete() {
-      end.complete(true);
-    }
-  }
-
   private PuffinClient createShortRetentionClient() {
     SimulatedProcess process = cluster.createProcess("operator");
     return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
@@ -694,36 +631,17 @@ class GivenUpDiskTest extends RebuildFixture {
   }
 
   private EpochHistory readHistory(String name) {
+    return MetadataEntryCodec.decode(readMetadataLog(name).copyEntryPayload()).history();
+  }
+
+  private ReplicaState readMetadataLog(String name) {
     cluster.runFor(SETTLING_DURATION);
     QuorumLogId id = cluster.getState().getMetadataLogId(LogName.of(name));
     return cluster.getNode(getVoterId(0)).getStore().listLogs().stream()
         .filter(log -> log.getId().equals(id))
-        .map(log -> MetadataEntryCodec.decode(log.getState().copyEntryPayload()).history())
+        .map(log -> log.getState())
         .findFirst()
         .orElseThrow();
-  }
-
-  private long openAndAppend(String name, String payload) {
-    return runClient(
-        client ->
-            client.openWriter(name).thenCompose(log -> log.appendRecord(payload.getBytes(UTF_8))));
-  }
-
-  /** Delivers the delayed commit of a stopped instance to the voters in {@code zoneIndexes}. */
-  private void storeCursor(String name, long sequence, long epoch, IntStream zoneIndexes) {
-    var request =
-        new StoreCursors(
-            0, consumerId, List.of(new StoreCursors.Cursor(LogName.of(name), sequence, epoch)));
-    zoneIndexes.forEach(
-        zoneIndex -> {
-          var client = new RawClient(cluster.getNode(getVoterId(zoneIndex)), "");
-          client.sendRequest(2, request);
-          cluster.runFor(Duration.ofMillis(100));
-          if (!(client.getLastResponse() instanceof StoreCursorsResponse response
-              && (response.result() == Result.OK || response.result() == Result.DELETED))) {
-            throw new IllegalStateException("Cursor was refused: " + client.getLastResponse());
-          }
-        });
   }
 
   /** Returns an instance that has received the record at sequence 1, which is lost. */
@@ -751,22 +669,5 @@ class GivenUpDiskTest extends RebuildFixture {
           }
         });
     return consumer;
-  }
-
-  /** The statement about the restored disk is false, so {@code partition} loses the writes. */
-  private void loseWrites(int partition, Runnable runWrites) {
-    List<String> holderIds =
-        cluster.getState().getMembership(partition).members().stream().map(Member::nodeId).toList();
-    cluster.runFor(SETTLING_DURATION);
-    Runnable endOutage = cluster.metadata.addOutage(_ -> true);
-    cluster.killNode(holderIds.get(1));
-    MemoryDisk.Snapshot snapshot = cluster.getNode(holderIds.get(0)).getDisk().createSnapshot();
-    runWrites.run();
-    consumerId = cluster.getState().consumers().listByName("warehouse").getFirst().getId();
-    killNodes(holderIds);
-    cluster.getNode(holderIds.get(0)).getDisk().restoreSnapshot(snapshot);
-    endOutage.run();
-    startNodes(holderIds.subList(0, 2));
-    trustDisks(new TrustDisks(holderIds.subList(0, 2), holderIds.subList(2, 3), List.of(), false));
   }
 }

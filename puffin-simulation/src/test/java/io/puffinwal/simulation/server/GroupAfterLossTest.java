@@ -32,7 +32,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner group must not serve a state that contains a record which its log has lost. */
 class GroupAfterLossTest extends LossFixture {
@@ -88,9 +87,6 @@ class GroupAfterLossTest extends LossFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An end sequence does not identify the history of a snapshot",
-      withExceptions = AssertionError.class)
   void ownerDoesNotServeASnapshotOfLostRecordsIfItsStoreDropsThePosition() {
     var store = new MemorySnapshotStore();
     store.keepsPosition = false;

@@ -133,10 +133,16 @@ abstract class LossFixture extends RebuildFixture {
   void storeCursor(String name, long sequence, long epoch, IntStream zoneIndexes) {
     var request =
         new StoreCursors(
-            0, consumerId, List.of(new StoreCursors.Cursor(LogName.of(name), sequence, epoch)));
+            0,
+            consumerId,
+            List.of(
+                new StoreCursors.Cursor(
+                    LogName.of(name), sequence, epoch, /* historyNumber= */ 0)));
     zoneIndexes.forEach(
         zoneIndex -> {
-          var client = new RawClient(cluster.getNode(getVoterId(zoneIndex)), "");
+          var client =
+              new RawClient(
+                  cluster.getNode(getVoterId(zoneIndex)), "", cluster.getState().featureLevel());
           client.sendRequest(2, request);
           cluster.runFor(Duration.ofMillis(100));
           if (!(client.getLastResponse() instanceof StoreCursorsResponse response

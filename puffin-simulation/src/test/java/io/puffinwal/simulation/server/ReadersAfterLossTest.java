@@ -30,15 +30,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R26: readers and deletions after a loss, in combination with other operations. */
 class ReadersAfterLossTest extends LossFixture {
   /** The application has read the lost record by a replay, and follows the log from its end. */
   @Test
-  @ExpectedToFail(
-      value = "A tail compares only records that it has delivered",
-      withExceptions = AssertionError.class)
   void tailFailsAfterTheLossOfTheRecordBeforeItsStart() {
     startCluster(1, 1);
     String name = findLog(0);
@@ -55,17 +51,11 @@ class ReadersAfterLossTest extends LossFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A standby compares only records that it has delivered",
-      withExceptions = AssertionError.class)
   void standbyFailsAfterTheLossOfTheRecordBeforeItsStart() {
     assertStandbyAtTheEndFails(/* isQueryDelayed= */ false);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A standby compares only records that it has delivered",
-      withExceptions = AssertionError.class)
   void standbyWithADelayedQueryFailsAfterTheLossOfTheRecordBeforeItsStart() {
     assertStandbyAtTheEndFails(/* isQueryDelayed= */ true);
   }
@@ -179,9 +169,6 @@ class ReadersAfterLossTest extends LossFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An instance does not compare its records with a deletion",
-      withExceptions = AssertionError.class)
   void runningConsumerFailsIfItsLogIsDeletedAfterTheLoss() {
     startCluster(1, 1);
     String name = findLog(0);
@@ -216,18 +203,18 @@ class ReadersAfterLossTest extends LossFixture {
     waitForResult(writer.deleteLog());
   }
 
+  /** The consumer holds the truncated record, so only an operator may skip it. */
   @Test
-  @ExpectedToFail(
-      value = "The consumer holds the truncated record, and keeps waiting for it",
-      withExceptions = AssertionError.class)
-  void consumerContinuesAfterATruncationPastARecordThatNoNodeStores() {
+  void consumerAndHealthNameTheSkipCommandAtARecordThatNoNodeStores() {
     String name = loseRecordOfClosedSegment();
-
     waitForResult(waitForResult(createClient().openWriter(name)).truncateLog(2));
 
     LogConsumer consumer = openConsumer(name);
     cluster.runFor(TIMEOUT);
-    assertThat(listPayloads(pollPages(consumer))).containsExactly("second");
+
+    assertThatThrownBy(() -> pollPages(consumer))
+        .hasMessageContainingAll("sequence=1", "puffin consumer skip warehouse " + name);
+    assertThat(cluster.machines.getOperator().findHealthProblem()).contains("puffin consumer skip");
   }
 
   @Test
@@ -303,7 +290,12 @@ class ReadersAfterLossTest extends LossFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {Release.MIN_FEATURE_LEVEL, Release.RELEASE_040_FEATURE_LEVEL})
+  @ValueSource(
+      ints = {
+        Release.MIN_FEATURE_LEVEL,
+        Release.RELEASE_040_FEATURE_LEVEL,
+        Release.RELEASE_041_FEATURE_LEVEL
+      })
   void consumerSkipsNoReplacementAfterAStatementAtLevel5(int laterFeatureLevel) {
     String name = loseCommittedRecordAtLevel5();
     cluster.changeState(state -> state.withFeatureLevel(laterFeatureLevel));
@@ -355,6 +347,35 @@ class ReadersAfterLossTest extends LossFixture {
     }
 
     assertThat(listPayloads(pollPages(openConsumer(name)))).contains("replacement-0");
+  }
+
+  @Test
+  void pageWithAnUnknownHistoryNumberBlocksNoLaterCommit() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    LogConsumer consumer = openConsumer(name);
+    var page = new LogPage(name, List.of(new LogRecord(0, 1, new byte[0], 0, 0, 1, 1000)));
+    waitForResult(consumer.commitPages(List.of(page)));
+    openAndAppend(name, "second");
+
+    commitAllPages(name);
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).isEmpty();
+  }
+
+  @Test
+  void consumerReceivesTheReplacementOfARecordWhoseTaggedCommitArrivesLate() {
+    startCluster(1, 1);
+    cluster.changeState(state -> state.withFeatureLevel(Release.RELEASE_040_FEATURE_LEVEL));
+    String name = findLog(0);
+    openConsumer(name).close();
+    loseWrites(0, () -> openAndAppend(name, "lost"));
+    runClient(client -> client.openWriter(name));
+    assertThat(openAndAppend(name, "replacement")).isEqualTo(1);
+
+    storeCursor(name, 2, /* epoch= */ 2, IntStream.range(0, 2));
+
+    assertThat(listPayloads(pollPages(openConsumer(name)))).endsWith("replacement");
   }
 
   private void commitAllPages(String name) {

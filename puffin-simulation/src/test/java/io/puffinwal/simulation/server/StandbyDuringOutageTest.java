@@ -9,14 +9,10 @@ import io.puffinwal.client.PuffinClient;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R26: a standby that starts while its partition waits for a false statement. */
 class StandbyDuringOutageTest extends LossFixture {
   @Test
-  @ExpectedToFail(
-      value = "A stream takes its position from its first view, which follows the loss",
-      withExceptions = AssertionError.class)
   void standbyDoesNotContinueAStateThatHasALostRecord() {
     startCluster(1, 1);
     String name = findLog(0);

@@ -8,7 +8,6 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.MessageType;
-import io.puffinwal.simulation.KnownIssue;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,14 +18,10 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients that keep running while acknowledged writes are lost beyond the fault model. */
 class UnnoticedLossTest extends LossFixture {
   @Test
-  @ExpectedToFail(
-      value = "KI-488: nodes accept the appends of a writer whose cluster state precedes the loss",
-      withExceptions = KnownIssue.Reproduced.class)
   void writerWithAStaleStateAcknowledgesNothingAfterTheLossOfItsOpen() {
     assertNoAcknowledgementAfterTheLossOfTheOpen(/* isStateDelayed= */ true);
   }
@@ -37,17 +32,11 @@ class UnnoticedLossTest extends LossFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "KI-9: only a given-up disk makes a tail check its last record",
-      withExceptions = KnownIssue.Reproduced.class)
   void tailFailsAfterAForkThatLooksLossless() {
     assertTailFails(this::loseRecordInFork);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "KI-9: only a given-up disk makes a tail check its last record",
-      withExceptions = KnownIssue.Reproduced.class)
   void tailFailsAfterARebuildFromRestoredDisks() {
     assertTailFails(this::loseRecordInRebuild);
   }
@@ -58,17 +47,11 @@ class UnnoticedLossTest extends LossFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "KI-8: a fork that looks lossless resets no consumer",
-      withExceptions = KnownIssue.Reproduced.class)
   void consumerSkipsNoReplacementAfterAForkThatLooksLossless() {
     assertConsumerSkipsNoReplacement(this::loseRecordInFork);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "KI-8: a rebuild from restored disks resets no consumer",
-      withExceptions = KnownIssue.Reproduced.class)
   void consumerSkipsNoReplacementAfterARebuildFromRestoredDisks() {
     assertConsumerSkipsNoReplacement(this::loseRecordInRebuild);
   }
@@ -111,7 +94,7 @@ class UnnoticedLossTest extends LossFixture {
 
     assertThat(runClient(reader -> reader.openReader(name).getRange()).endSequenceExclusive())
         .isEqualTo(1);
-    KnownIssue.assertFixed(() -> assertThat(append.state()).isNotEqualTo(Future.State.SUCCESS));
+    assertThat(append.state()).isNotEqualTo(Future.State.SUCCESS);
   }
 
   private void assertTailFails(LossScript loss) {
@@ -124,11 +107,9 @@ class UnnoticedLossTest extends LossFixture {
 
     appendReplacements(name);
 
-    KnownIssue.assertFixed(
-        () ->
-            assertThat(tails.getFirst().end)
-                .as("end of a tail with payloads=%s", tails.getFirst().payloads)
-                .isCompletedExceptionally());
+    assertThat(tails.getFirst().end)
+        .as("end of a tail with payloads=%s", tails.getFirst().payloads)
+        .isCompletedExceptionally();
   }
 
   /** The commit of the lost record arrives after its replacement, and has no tag. */
@@ -144,7 +125,7 @@ class UnnoticedLossTest extends LossFixture {
 
     List<String> payloads = listPayloads(pollPages(openConsumer(name)));
     assertThat(payloads).endsWith("next");
-    KnownIssue.assertFixed(() -> assertThat(payloads).contains("replacement"));
+    assertThat(payloads).contains("replacement");
   }
 
   private void appendReplacements(String name) {

@@ -18,6 +18,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.LoopStallMetrics;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.RecordPosition;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.handover.HandoverScheduler;
 import io.puffinwal.client.internal.handover.Standby;
@@ -71,6 +72,12 @@ public final class QueuedClient implements PuffinClient {
   public LogStandby openStandby(
       String name, long startSequenceInclusive, Consumer<List<LogRecord>> pageHandler) {
     return new Standby(this, name, startSequenceInclusive, pageHandler);
+  }
+
+  @Override
+  public LogStandby openStandbyAfter(
+      String name, RecordPosition start, Consumer<List<LogRecord>> pageHandler) {
+    return new Standby(this, name, start, pageHandler);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.RecordIterator;
+import io.puffinwal.client.RecordPosition;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,16 @@ record QueuedReader(LogReader reader, CallbackQueue queue) implements LogReader 
   @Override
   public Flow.Publisher<List<LogRecord>> replayRecords(long start, long end) {
     return queue.wrapPublisher(reader.replayRecords(start, end));
+  }
+
+  @Override
+  public Flow.Publisher<List<LogRecord>> replayRecordsAfter(RecordPosition start, long end) {
+    return queue.wrapPublisher(reader.replayRecordsAfter(start, end));
+  }
+
+  @Override
+  public Flow.Publisher<List<LogRecord>> tailRecordsAfter(RecordPosition start) {
+    return queue.wrapPublisher(reader.tailRecordsAfter(start));
   }
 
   @Override

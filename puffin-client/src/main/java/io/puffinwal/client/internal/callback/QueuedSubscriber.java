@@ -27,6 +27,11 @@ final class QueuedSubscriber<T> implements DeferredSubscriber<T>, Flow.Subscript
   }
 
   @Override
+  public Flow.Subscriber<? super T> getTarget() {
+    return subscriber;
+  }
+
+  @Override
   public void onSubscribe(Flow.Subscription subscription) {
     upstream = subscription;
     queueSignal(() -> subscriber.onSubscribe(this));

@@ -5,6 +5,11 @@ import java.util.concurrent.Flow;
 
 /** A subscriber that queues its pages, so that they still count as read-ahead after delivery. */
 public interface DeferredSubscriber<T> extends Flow.Subscriber<T> {
+  /** Returns the subscriber that receives the queued pages. */
+  default Flow.Subscriber<? super T> getTarget() {
+    return this;
+  }
+
   /**
    * Like {@link #onNext}. Runs {@code onDequeued}, on any thread, when the page leaves the queue.
    */

@@ -5,23 +5,30 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import java.util.BitSet;
 
-/** R22: recognizes from two cluster states that an operator has given up a disk. */
+/**
+ * R22: recognizes from two cluster states that an operator has given up a disk. Below feature level
+ * 7, which has no history numbers, it infers that from the nodes and the memberships.
+ */
 final class GivenUpDisks {
   private GivenUpDisks() {}
 
   /** Returns the partitions that may have lost state. Any versions may lie between the states. */
   static BitSet selectAffectedPartitions(ClusterState previous, ClusterState current) {
+    if (current.historyNumber() != previous.historyNumber()) {
+      return selectAllPartitions(current);
+    } else if (previous.hasHistoryNumbers()) {
+      return new BitSet();
+    }
     boolean hasNewGivenUpDisk =
         previous.nodes().values().stream()
             .anyMatch(
                 node ->
                     current.nodes().getOrDefault(node.id(), node).minDiskIncarnation()
                         > node.minDiskIncarnation());
-    BitSet partitions = new BitSet();
     if (hasNewGivenUpDisk) {
-      partitions.set(0, current.partitions().size());
-      return partitions;
+      return selectAllPartitions(current);
     }
+    BitSet partitions = new BitSet();
     // Otherwise every state would visit up to all partitions on the loop that carries appends.
     if (previous.nodes().keySet().stream().noneMatch(nodeId -> isGivenUp(nodeId, current))) {
       return partitions;
@@ -34,6 +41,12 @@ final class GivenUpDisks {
           after.generation() != before.generation()
               && hasLostGivenUpSource(before, after, current));
     }
+    return partitions;
+  }
+
+  static BitSet selectAllPartitions(ClusterState state) {
+    BitSet partitions = new BitSet();
+    partitions.set(0, state.partitions().size());
     return partitions;
   }
 

@@ -1,5 +1,7 @@
 package io.puffinwal.client.internal.consumer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.ConsumerEvent;
 import io.puffinwal.client.ConsumerInfo;
@@ -21,7 +23,9 @@ import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.reader.BatchAssembler;
 import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.client.internal.reader.ReadService;
+import io.puffinwal.client.internal.reader.RecordPositions;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
@@ -287,31 +291,58 @@ final class ConsumerHandle
         };
     for (LogPage page : pages) {
       long sequence = page.getEndSequence();
-      CursorWriter.LogCursor cursor = follower.findCursor(page.logName(), sequence);
-      if (cursor == null) {
-        LogName log;
-        try {
-          log = LogName.of(page.logName());
-        } catch (IllegalArgumentException e) {
-          onInvalid.accept(e);
-          return;
-        }
-        cursor = new CursorWriter.LogCursor(log);
-        countdown.addStep();
-        validateSequence(log, sequence, countdown::finishStep, onInvalid);
+      LogPosition readPosition = findReadPosition(page);
+      CursorWriter.Advance advance = follower.findAdvance(page.logName(), sequence, readPosition);
+      if (advance != null) {
+        advances.add(advance);
+        continue;
       }
-      advances.add(
-          new CursorWriter.Advance(
-              cursor, sequence, follower.findDeliveredEpoch(page.logName(), sequence - 1)));
+      LogName log;
+      try {
+        log = LogName.of(page.logName());
+      } catch (IllegalArgumentException e) {
+        onInvalid.accept(e);
+        return;
+      }
+      countdown.addStep();
+      findPosition(
+          log,
+          sequence,
+          position -> {
+            advances.add(
+                new CursorWriter.Advance(
+                    new CursorWriter.LogCursor(log),
+                    readPosition == null ? position : readPosition));
+            countdown.finishStep();
+          },
+          onInvalid);
     }
     countdown.finishStep();
   }
 
   /**
+   * R26: the records of an earlier instance may be lost, and must not commit their replacements.
+   * Returns null for a page that the application has constructed, which stands for the log's
+   * present records. So does one with an unknown history number, whose cursor no later commit might
+   * replace.
+   */
+  private @Nullable LogPosition findReadPosition(LogPage page) {
+    LogPosition position = RecordPositions.getEndPosition(page.records());
+    return position.historyNumber() < 0
+            || position.historyNumber() > requireNonNull(cluster.findNewestState()).historyNumber()
+            || position.epoch() < 0
+        ? null
+        : position;
+  }
+
+  /**
    * A page may come from another instance, but a cursor beyond the log's end would skip records.
    */
-  private void validateSequence(
-      LogName log, long sequence, Runnable onValid, Consumer<RuntimeException> onInvalid) {
+  private void findPosition(
+      LogName log,
+      long sequence,
+      Consumer<LogPosition> onPosition,
+      Consumer<RuntimeException> onInvalid) {
     reads.queryLog(
         scope,
         log,
@@ -323,7 +354,7 @@ final class ConsumerHandle
                     "Page ends after its log: logName=%s endSequence=%d logEndSequence=%d"
                         .formatted(log, sequence, view.endSequence())));
           } else {
-            onValid.run();
+            onPosition.accept(view.entry().findPosition(sequence));
           }
         });
   }

@@ -11,6 +11,7 @@ import io.puffinwal.protocol.message.ResetConsumers;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.StoreCursorsResponse;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.List;
 
 /**
@@ -33,22 +34,24 @@ public final class ConsumerReset extends QuorumCall<StoreCursorsResponse> {
   }
 
   /**
-   * R26: resets the consumers whose cursors exceed {@code settledEnd}, and would skip the records
-   * that replace lost ones. An open's {@code grants} preceded its committed entry, so their cursors
-   * count only records of earlier epochs.
+   * R26: resets the consumers whose cursors exceed the settled end of {@code entry} although no
+   * boundary limits them, as below feature level 7. They would skip the records that replace lost
+   * ones. An open's {@code grants} preceded its committed entry, so their cursors count only
+   * records of earlier epochs.
    */
   public static void resetLostCursors(
       ClusterView cluster,
       Scope operation,
       QuorumLogId metadataLogId,
       List<Vote<StatusResponse>> grants,
-      long settledEnd,
+      MetadataEntry entry,
       Runnable onFinished) {
     Cursors cursors = Cursors.NONE;
     for (Vote<StatusResponse> grant : grants) {
       cursors = cursors.mergeWith(grant.response().state().cursors());
     }
-    List<Long> consumerIds = cursors.listIdsAbove(settledEnd);
+    List<Long> consumerIds =
+        cursors.listIdsAbove(entry.getHistoryNumber(), entry.epochStartSequence());
     if (consumerIds.isEmpty()) {
       onFinished.run();
     } else {

@@ -12,12 +12,14 @@ import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -219,14 +221,16 @@ public final class ConsumerService {
                     scope.fail(CursorCall.createRemovalFailure(registry, name));
                     return;
                   }
-                  scope.end();
-                  future.complete(
-                      state
-                          .cursors()
-                          .getSequence(
-                              consumers.stream()
-                                  .flatMap(consumer -> consumer.ids().stream())
-                                  .toList()));
+                  MetadataEntry entry =
+                      state.entry().length == 0
+                          ? MetadataEntry.NONE
+                          : EntryDecoder.decodeOrFail(state.getEntryBatch(), cluster, scope);
+                  if (entry != null) {
+                    List<Long> ids =
+                        consumers.stream().flatMap(consumer -> consumer.ids().stream()).toList();
+                    scope.end();
+                    future.complete(entry.findMaxCommonEnd(state.cursors().getPosition(ids)));
+                  }
                 });
     cluster.runWhenReady(scope, () -> reader.readMetadataLog(scope, log, onState));
   }

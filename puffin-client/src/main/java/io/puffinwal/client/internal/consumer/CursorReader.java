@@ -18,7 +18,6 @@ import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -85,28 +84,8 @@ record CursorReader(ClusterView cluster, ReadService reads) {
       LogName log,
       List<ConsumerRegistration> consumers,
       Consumer<@Nullable List<ConsumerCursor>> onCursors) {
-    listLogCursors(scope, log, consumers, (cursors, entry) -> {}, onCursors);
-  }
-
-  /** The same. {@code onEntry} first receives the stored cursors and an entry read after them. */
-  void listLogCursors(
-      Scope scope,
-      LogName log,
-      List<ConsumerRegistration> consumers,
-      BiConsumer<Cursors, MetadataEntry> onEntry,
-      Consumer<@Nullable List<ConsumerCursor>> onCursors) {
-
     readMetadataLog(
-        scope,
-        log,
-        state ->
-            describeCursors(
-                scope,
-                log,
-                consumers,
-                state.cursors(),
-                entry -> onEntry.accept(state.cursors(), entry),
-                onCursors));
+        scope, log, state -> describeCursors(scope, log, consumers, state.cursors(), onCursors));
   }
 
   /**
@@ -118,26 +97,15 @@ record CursorReader(ClusterView cluster, ReadService reads) {
       List<ConsumerRegistration> consumers,
       Cursors cursors,
       Consumer<@Nullable List<ConsumerCursor>> onCursors) {
-    describeCursors(scope, log, consumers, cursors, entry -> {}, onCursors);
-  }
-
-  private void describeCursors(
-      Scope scope,
-      LogName log,
-      List<ConsumerRegistration> consumers,
-      Cursors cursors,
-      Consumer<MetadataEntry> onEntry,
-      Consumer<@Nullable List<ConsumerCursor>> onCursors) {
-    ToLongFunction<ConsumerRegistration> getCursor =
-        consumer -> cursors.getSequence(consumer.ids());
-    long minCursor = consumers.stream().mapToLong(getCursor).min().orElse(Long.MAX_VALUE);
     String logName = log.toString();
     reads.queryLog(
         scope,
         log,
         LogQuery.Goal.ofEnd(Long.MAX_VALUE),
         view -> {
-          onEntry.accept(view.entry());
+          ToLongFunction<ConsumerRegistration> getCursor =
+              consumer -> view.entry().findCommonEnd(cursors.getPosition(consumer.ids()));
+          long minCursor = consumers.stream().mapToLong(getCursor).min().orElse(Long.MAX_VALUE);
           LongConsumer onStored =
               stored ->
                   onCursors.accept(

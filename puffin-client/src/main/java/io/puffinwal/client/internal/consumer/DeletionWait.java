@@ -4,13 +4,10 @@ import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.reader.ReadService;
-import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.runtime.rpc.NodeChannel;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * R26: waits until no consumer needs a record of a log, because its deletion releases all of them
@@ -52,29 +49,17 @@ public final class DeletionWait {
       onPassed.run();
       return;
     }
-    Set<String> contradictedNames = new HashSet<>();
     reader.listLogCursors(
         operation,
         log,
         consumers,
-        (cursors, entry) -> {
-          for (ConsumerRegistration consumer : consumers) {
-            Cursors.Cursor cursor = cursors.getCursor(consumer.ids());
-            if (cursor.contradictsEpoch(entry.findEpoch(cursor.sequence() - 1))) {
-              contradictedNames.add(consumer.name().name());
-            }
-          }
-        },
         cursors -> {
           // If a later owner has deleted the log, this owner's entry will be fenced.
           ConsumerCursor lagging =
               cursors == null
                   ? null
                   : cursors.stream()
-                      .filter(
-                          cursor ->
-                              cursor.sequence() < endSequence
-                                  || contradictedNames.contains(cursor.consumerName()))
+                      .filter(cursor -> cursor.sequence() < endSequence)
                       .findFirst()
                       .orElse(null);
           if (lagging == null) {
@@ -82,11 +67,8 @@ public final class DeletionWait {
             return;
           }
           operation.recordProblem(
-              contradictedNames.contains(lagging.consumerName())
-                  ? "a consumer has committed a record that the log has lost: consumer=%s cursor=%d. Register another consumer with its prefix, and then drop it."
-                      .formatted(lagging.consumerName(), lagging.sequence())
-                  : "a consumer has not committed all records: consumer=%s cursor=%d endSequence=%d. Let it catch up, or drop it."
-                      .formatted(lagging.consumerName(), lagging.sequence(), endSequence));
+              "a consumer has not committed all records: consumer=%s cursor=%d endSequence=%d. Let it catch up, or drop it."
+                  .formatted(lagging.consumerName(), lagging.sequence(), endSequence));
           cluster.getLoop().schedule(NodeChannel.TICK.toNanos(), this::checkCursors);
         });
   }

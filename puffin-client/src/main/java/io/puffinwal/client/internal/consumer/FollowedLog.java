@@ -15,11 +15,13 @@ import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.protocol.ConsumerSlots;
 import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.runtime.Backoff;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -45,9 +47,11 @@ final class FollowedLog {
   private final @Nullable ChangeReporter changes;
 
   private @Nullable LogTail tail;
-  private Cursors.Cursor storedCursor = Cursors.Cursor.NONE;
-  private long startSequence;
+  private LogPosition startPosition = LogPosition.START;
   private boolean hasFailed;
+
+  /** Whether the stored cursor counted a lost record when the tail started. */
+  private boolean isCursorLost;
 
   /** Whether the metadata log may have changed since its last read started. */
   private boolean hasChanged;
@@ -116,14 +120,21 @@ final class FollowedLog {
     return scope.isEnded();
   }
 
-  /** Returns the cursor if the records below {@code sequence} were read. */
-  CursorWriter.@Nullable LogCursor findCursor(long sequence) {
-    return sequence <= getResumeSequence() ? cursor : null;
-  }
-
-  /** Returns 0 unless {@code sequence} was delivered in the latest delivered epoch. */
-  long findDeliveredEpoch(long sequence) {
-    return tail == null ? 0 : tail.findDeliveredEpoch(sequence);
+  /**
+   * Returns the advance to {@code sequence}, or null unless the tail has reached it.
+   *
+   * @param readPosition the position of the committed records, or null for the delivered ones
+   */
+  CursorWriter.@Nullable Advance findAdvance(long sequence, @Nullable LogPosition readPosition) {
+    if (tail == null || sequence > tail.getNextSequence()) {
+      return null;
+    }
+    MetadataEntry entry = tail.getEntry();
+    LogPosition position = readPosition == null ? entry.findPosition(sequence) : readPosition;
+    // Only a greater position replaces a lost cursor. Without a loss, renumbering would let an
+    // instance that lags move the cursor back.
+    return new CursorWriter.Advance(
+        cursor, isCursorLost ? entry.renumberPosition(position) : position);
   }
 
   void handleChange() {
@@ -134,8 +145,8 @@ final class FollowedLog {
     }
   }
 
-  private long getResumeSequence() {
-    return Math.max(startSequence, getNextSequence());
+  private LogPosition getDeliveredPosition() {
+    return tail == null ? LogPosition.START : tail.getDeliveredPosition();
   }
 
   void cancelTail() {
@@ -194,50 +205,97 @@ final class FollowedLog {
   /** {@code commit} is a committed position of the metadata log, and that of a proven entry. */
   private void resumeAtEntry(
       MetadataEntry entry, Position commit, boolean isProven, Cursors cursors) {
-    if (entry.isDeleted() && changes == null) {
-      handleDeletion(entry, isProven, 0);
-      return;
-    }
-    startSequence = Math.max(getResumeSequence(), cursors.getSequence(context.consumer().ids()));
-    long removalVersion = cursors.getRemovalVersion();
     if (entry.isDeleted()) {
-      // The reported deletion passes all records of the log.
-      skipTo(
-          entry.truncationPoint(),
-          removalVersion,
-          timeMillis -> handleDeletion(entry, isProven, timeMillis));
+      resumeAtDeletion(entry, isProven, cursors);
       return;
     }
     if (changes != null) {
       changes.setKnownEntry(new KnownEntry(entry, commit));
     }
-    if (cursors.getSequence(List.of(context.consumer().getId())) > 0) {
+    if (cursors.getPosition(List.of(context.consumer().getId())).sequence() > 0) {
       cursor.markStored();
     }
-    storedCursor = cursors.getCursor(context.consumer().ids());
-    if (commit.end() == 0 && entry.retainedSequence() > startSequence) {
-      // An import's first sequence is not final until an entry has committed.
+    List<LogPosition> positions = listPositions(cursors);
+    // An import's first sequence is not final until an entry has committed.
+    boolean isStartUnproven =
+        commit.end() == 0
+            && positions.stream().allMatch(each -> each.sequence() < entry.retainedSequence());
+    // Only an entry that is read after a cursor proves that the cursor's records are lost.
+    if (isStartUnproven || !positions.stream().allMatch(entry::containsPosition)) {
       context
           .reads()
-          .queryLog(
-              scope, name, LogQuery.Goal.ENTRY, view -> skipReleased(view.entry(), removalVersion));
+          .queryLog(scope, name, LogQuery.Goal.ENTRY, view -> skipReleased(view.entry(), cursors));
     } else {
-      skipReleased(entry, removalVersion);
+      skipReleased(entry, cursors);
     }
+  }
+
+  private void resumeAtDeletion(MetadataEntry entry, boolean isProven, Cursors cursors) {
+    if (!tryFindStart(entry, cursors)) {
+      return;
+    }
+    if (changes == null) {
+      handleDeletion(entry, isProven, 0);
+    } else {
+      // The reported deletion passes all records of the log.
+      skipTo(
+          entry,
+          entry.truncationPoint(),
+          cursors.getRemovalVersion(),
+          timeMillis -> handleDeletion(entry, isProven, timeMillis));
+    }
+  }
+
+  /** Returns the positions below which this instance need not deliver a record. */
+  private List<LogPosition> listPositions(Cursors cursors) {
+    return List.of(
+        getDeliveredPosition(), startPosition, cursors.getPosition(context.consumer().ids()));
+  }
+
+  /**
+   * R26: a cursor that counts lost records moves back. An instance that has delivered one fails
+   * instead, because a commit by sequence could then mean that record or its replacement.
+   */
+  private boolean tryFindStart(MetadataEntry entry, Cursors cursors) {
+    LogPosition delivered = getDeliveredPosition();
+    if (!entry.containsPosition(delivered)
+        || (tail != null && entry.hasOtherOpening(tail.getEntry(), delivered.sequence() - 1))) {
+      scope.fail(
+          new ClosedException(
+              "Consumer stopped, because its log has lost a delivered record: logName=%s sequence=%d epoch=%d. Open it again, to receive the records that replace the lost ones."
+                  .formatted(logName, delivered.sequence() - 1, delivered.epoch())));
+      return false;
+    }
+    isCursorLost = !entry.containsPosition(cursors.getPosition(context.consumer().ids()));
+    startPosition =
+        listPositions(cursors).stream()
+            .map(entry::rewindPosition)
+            .max(Comparator.comparingLong(LogPosition::sequence))
+            .orElseThrow();
+    return true;
   }
 
   /**
    * Nodes release records before an entry says so. A tail finds that out by failing, but a reported
    * creation must state the first stored sequence beforehand, unless a cursor does.
    */
-  private void skipReleased(MetadataEntry entry, long removalVersion) {
+  private void skipReleased(MetadataEntry entry, Cursors cursors) {
+    if (!tryFindStart(entry, cursors)) {
+      return;
+    }
+    long startSequence = startPosition.sequence();
     LongConsumer onStored =
         stored -> {
           long truncationPoint = stored > startSequence ? stored : 0;
           skipTo(
-              stored, removalVersion, timeMillis -> startTail(entry, truncationPoint, timeMillis));
+              entry,
+              stored,
+              cursors.getRemovalVersion(),
+              timeMillis -> startTail(entry, truncationPoint, timeMillis));
         };
-    if (hasFailed || (changes != null && storedCursor.sequence() == 0)) {
+    boolean hasCursor =
+        !isCursorLost && cursors.getPosition(context.consumer().ids()).sequence() > 0;
+    if (hasFailed || (changes != null && !hasCursor)) {
       context.cursorReader().findStoredSequence(scope, name, entry, startSequence, onStored);
     } else {
       onStored.accept(entry.retainedSequence());
@@ -251,7 +309,8 @@ final class FollowedLog {
    * @param onSkipped receives the confirmed time for the changes that it reports, or 0 without
    *     those
    */
-  private void skipTo(long storedSequence, long removalVersion, LongConsumer onSkipped) {
+  private void skipTo(
+      MetadataEntry entry, long storedSequence, long removalVersion, LongConsumer onSkipped) {
     LongConsumer continueIfAssigned =
         timeMillis -> {
           if (!scope.isEnded()) {
@@ -264,8 +323,11 @@ final class FollowedLog {
             ? () -> continueIfAssigned.accept(0)
             : () ->
                 clock.waitForTime(time -> continueIfAssigned.accept(time.computeLatestMillis()));
-    if (storedSequence > startSequence || removalVersion > 0) {
-      startSequence = Math.max(startSequence, storedSequence);
+    boolean skipsRecords = storedSequence > startPosition.sequence();
+    if (skipsRecords) {
+      startPosition = entry.findPosition(storedSequence);
+    }
+    if (skipsRecords || removalVersion > 0) {
       context.registration().confirmRegistration(removalVersion, readTime);
     } else {
       readTime.run();
@@ -275,18 +337,18 @@ final class FollowedLog {
   /** {@code truncationPoint} is the end of the released records that were skipped, or 0. */
   private void startTail(MetadataEntry entry, long truncationPoint, long timeMillis) {
     if (changes != null && !entry.isDeleted()) {
-      changes.reportStart(entry, truncationPoint, startSequence, timeMillis);
+      changes.reportStart(entry, truncationPoint, startPosition.sequence(), timeMillis);
     }
-    long sequence = startSequence;
+    long sequence = startPosition.sequence();
     var newTail =
         new LogTail(
             logName,
             ConsumerSlots.computeSlot(name),
-            sequence,
-            storedCursor,
-            tail,
+            entry,
+            startPosition,
+            getDeliveredPosition(),
             context.buffer(),
-            changes == null ? null : entry.creation(),
+            /* endsAtCreation= */ changes != null,
             cause -> context.dispatcher().tryExecute(() -> handleTailEnd(cause)));
     tail = newTail;
     // One task per tail lets the earlier ones start, so that the client adds reader threads.
@@ -296,15 +358,43 @@ final class FollowedLog {
             () -> context.reads().openReader(name).tailRecords(sequence).subscribe(newTail));
   }
 
+  /** R22: only an operator can know that no disk with the record returns, and so may skip it. */
+  private void failIfNextRecordIsLost() {
+    long sequence = getNextSequence();
+    if (scope.isEnded() || sequence >= requireNonNull(tail).getEntry().getKnownEndSequence()) {
+      readMetadataLog();
+      return;
+    }
+    Consumer<Boolean> onResult =
+        isLost -> {
+          if (isLost) {
+            scope.fail(
+                new ClosedException(
+                    "Consumer stopped, because its log has lost records that it still lists: logName=%s sequence=%d. Unless a disk with them can return, run 'puffin consumer skip %s %s'."
+                        .formatted(logName, sequence, context.consumer().name().name(), logName)));
+          } else {
+            readMetadataLog();
+          }
+        };
+    context.reads().checkSegmentLoss(scope, name, sequence, onResult);
+  }
+
   private void handleTailEnd(Throwable cause) {
     if (cause instanceof UnavailableException
         || cause instanceof TruncatedException
         || cause instanceof LogNotFoundException) {
       hasFailed = true;
-      if (getResumeSequence() > startSequence) {
+      boolean hasDelivered = getNextSequence() > startPosition.sequence();
+      if (hasDelivered) {
         backoff.resetDelay();
       }
-      backoff.scheduleRetry(context.cluster().getLoop(), this::readMetadataLog);
+      boolean mayBeAtLostRecord =
+          !hasDelivered
+              && cause instanceof UnavailableException
+              && context.cluster().getState().mayHaveGivenUpDisk();
+      backoff.scheduleRetry(
+          context.cluster().getLoop(),
+          mayBeAtLostRecord ? this::failIfNextRecordIsLost : this::readMetadataLog);
     } else {
       scope.fail(
           cause instanceof PuffinException failure

@@ -2,17 +2,13 @@ package io.puffinwal.client.internal.consumer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogRecord;
-import io.puffinwal.client.PuffinException;
-import io.puffinwal.client.internal.reader.LostRecordDetector;
+import io.puffinwal.client.internal.reader.RecordPositions;
 import io.puffinwal.client.internal.reader.RetainedSubscriber;
 import io.puffinwal.client.internal.reader.RetainedSubscription;
-import io.puffinwal.protocol.Cursors;
-import io.puffinwal.protocol.metadatalog.Creation;
-import io.puffinwal.protocol.metadatalog.EpochHistory;
+import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.List;
@@ -27,68 +23,63 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogTail implements RetainedSubscriber {
   private final String logName;
-  private final Cursors.Cursor storedCursor;
+  private final LogPosition startPosition;
   private final int slot;
   private final EventBuffer buffer;
-  private final @Nullable Creation creation;
+  private final boolean endsAtCreation;
   private final Consumer<Throwable> onEnd;
 
   // Guarded by this.
   private Flow.@Nullable Subscription subscription;
   private boolean isCancelled;
 
-  /** Written only by the stream's event loop. */
-  private volatile long nextSequence;
+  // Written only by the stream's event loop.
+  private volatile MetadataEntry entry;
+  private volatile LogPosition deliveredPosition;
 
   /** Written only by the consumer's event loop. */
   private volatile long pushEndSequence = Long.MAX_VALUE;
 
-  /** Has the last record that this tail or an earlier one has delivered. */
-  private final LostRecordDetector lossDetector;
-
-  /** The delivered sequences of that record's epoch, for the consumer's event loop. */
-  private volatile EpochHistory.Range deliveredRange = new EpochHistory.Range(0, 0, 0);
-
   /**
-   * {@code previous} is the log's last tail, which has ended. With a {@code creation}, the tail
-   * ends before the records of a log that was created again.
+   * {@code entry} contains both positions. {@code deliveredPosition} is the previous tail's. With
+   * {@code endsAtCreation}, the tail ends before the records of a log that was created again.
    */
   LogTail(
       String logName,
       int slot,
-      long startSequence,
-      Cursors.Cursor storedCursor,
-      @Nullable LogTail previous,
+      MetadataEntry entry,
+      LogPosition startPosition,
+      LogPosition deliveredPosition,
       EventBuffer buffer,
-      @Nullable Creation creation,
+      boolean endsAtCreation,
       Consumer<Throwable> onEnd) {
-    lossDetector =
-        previous == null ? new LostRecordDetector() : previous.lossDetector.copyForRestart();
-    if (previous != null) {
-      deliveredRange = previous.deliveredRange;
-    }
-    this.storedCursor = storedCursor;
     this.logName = logName;
     this.slot = slot;
+    this.entry = entry;
+    this.startPosition = startPosition;
+    this.deliveredPosition = deliveredPosition;
     this.buffer = buffer;
-    this.creation = creation;
+    this.endsAtCreation = endsAtCreation;
     this.onEnd = onEnd;
-    nextSequence = startSequence;
+  }
+
+  /** Returns the latest entry that contains the delivered records. */
+  MetadataEntry getEntry() {
+    return entry;
+  }
+
+  /** Returns the position after the last record that this tail or an earlier one has delivered. */
+  LogPosition getDeliveredPosition() {
+    return deliveredPosition;
   }
 
   long getNextSequence() {
-    return nextSequence;
+    return Math.max(startPosition.sequence(), deliveredPosition.sequence());
   }
 
   /** Passes the next sequence to {@code action}, and adds no page until it returns. */
   synchronized boolean runBetweenPages(LongPredicate action) {
-    return action.test(nextSequence);
-  }
-
-  /** Returns 0 unless {@code sequence} was delivered in the latest delivered epoch. */
-  long findDeliveredEpoch(long sequence) {
-    EpochHistory.Range range = deliveredRange;
-    return range.contains(sequence) ? range.epoch() : 0;
+    return action.test(getNextSequence());
   }
 
   /**
@@ -100,7 +91,7 @@ final class LogTail implements RetainedSubscriber {
     boolean isAlreadyRequested = endSequence == pushEndSequence && segment == null;
     pushEndSequence = endSequence;
     if (!isAlreadyRequested
-        && nextSequence < endSequence
+        && getNextSequence() < endSequence
         && subscription instanceof RetainedSubscription stream) {
       stream.resumeDelivery(segment, committedEndSequence);
     }
@@ -147,40 +138,25 @@ final class LogTail implements RetainedSubscriber {
   }
 
   @Override
-  public @Nullable PuffinException findLossFailure(MetadataEntry entry) {
-    long committedSequence = storedCursor.sequence() - 1;
-    if (storedCursor.contradictsEpoch(entry.findEpoch(committedSequence))) {
-      return new ClosedException(
-          "Consumer stopped, because its log has lost a committed record and assigns its sequence again: logName=%s sequence=%d. Register another consumer with the same prefix, to receive all stored records. Only then drop this one, which releases its held records."
-              .formatted(logName, committedSequence));
-    }
-    return lossDetector.detectLoss(entry)
-        ? new ClosedException(
-            "Consumer stopped, because its log has lost a delivered record and assigns its sequence again: logName=%s sequence=%d epoch=%d. Register another consumer with the same prefix, to receive all stored records. Only then drop this one, which releases its held records."
-                .formatted(logName, lossDetector.getLastSequence(), lossDetector.getLastEpoch()))
-        : findCreationFailure(entry);
+  public LogPosition getStartPosition() {
+    return startPosition;
   }
 
-  private @Nullable PuffinException findCreationFailure(MetadataEntry entry) {
-    return creation == null || creation.equals(entry.creation())
-        ? null
-        : new LogNotFoundException(logName);
+  @Override
+  public synchronized void handleEntry(MetadataEntry newEntry) {
+    if (!endsAtCreation || newEntry.creation().equals(entry.creation())) {
+      entry = newEntry;
+    } else {
+      onError(new LogNotFoundException(logName));
+    }
   }
 
   @Override
   public synchronized void onNext(List<LogRecord> records) {
-    if (isCancelled) {
-      return;
+    if (!isCancelled) {
+      deliveredPosition = RecordPositions.getEndPosition(records);
+      buffer.addPage(requireNonNull(subscription), slot, new LogPage(logName, records));
     }
-    LogPage page = new LogPage(logName, records);
-    long epoch = records.get(records.size() - 1).epoch();
-    LogRecord first = records.get(records.get(0).epoch() == epoch ? 0 : records.size() - 1);
-    long startSequence =
-        epoch == lossDetector.getLastEpoch() ? deliveredRange.startSequence() : first.sequence();
-    deliveredRange = new EpochHistory.Range(epoch, startSequence, page.getEndSequence());
-    lossDetector.setLastRecord(records.get(records.size() - 1));
-    nextSequence = page.getEndSequence();
-    buffer.addPage(requireNonNull(subscription), slot, page);
   }
 
   @Override

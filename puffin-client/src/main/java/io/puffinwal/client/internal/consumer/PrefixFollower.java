@@ -8,6 +8,7 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.ConsumerSlots;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.WatchLogs;
 import java.util.HashMap;
@@ -82,19 +83,11 @@ final class PrefixFollower implements PartitionWatch.Listener {
             () -> assignment.logs.forEach(log -> logByName.remove(log.getLogName(), log)));
   }
 
-  /** Returns the cursor of {@code logName} if its records below {@code sequence} were read. */
-  CursorWriter.@Nullable LogCursor findCursor(String logName, long sequence) {
+  /** See {@link FollowedLog#findAdvance}. */
+  CursorWriter.@Nullable Advance findAdvance(
+      String logName, long sequence, @Nullable LogPosition readPosition) {
     FollowedLog followed = logByName.get(logName);
-    return followed == null ? null : followed.findCursor(sequence);
-  }
-
-  /**
-   * Returns the epoch of a record that this instance has delivered, or 0 if it is unknown. A
-   * committed page's own epoch is no evidence, because an application can construct it.
-   */
-  long findDeliveredEpoch(String logName, long sequence) {
-    FollowedLog followed = logByName.get(logName);
-    return followed == null ? 0 : followed.findDeliveredEpoch(sequence);
+    return followed == null ? null : followed.findAdvance(sequence, readPosition);
   }
 
   /** Returns the assigned slots whose logs, also the deleted ones, have all been listed. */

@@ -18,6 +18,7 @@ import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.RecordPosition;
 import io.puffinwal.client.internal.clock.ClusterClock;
 import io.puffinwal.client.internal.cluster.AppendTimings;
 import io.puffinwal.client.internal.cluster.ClientFuture;
@@ -29,6 +30,7 @@ import io.puffinwal.client.internal.consumer.ConsumerService;
 import io.puffinwal.client.internal.handover.HandoverScheduler;
 import io.puffinwal.client.internal.handover.Standby;
 import io.puffinwal.client.internal.handover.WarmUp;
+import io.puffinwal.client.internal.reader.KnownPositions;
 import io.puffinwal.client.internal.reader.ReaderHandle;
 import io.puffinwal.client.internal.reader.SharedReadState;
 import io.puffinwal.client.internal.reader.UnknownAppendTable;
@@ -102,7 +104,8 @@ public class ClientCore implements PuffinClient {
             new ReadWindow(settings.minReadWindowBytes()),
             this::createReader,
             new ConcurrentHashMap<>(),
-            new UnknownAppendTable());
+            new UnknownAppendTable(),
+            new KnownPositions());
     clock = new ClusterClock(writerTransports.get(0).loop());
     writerLoopCount = writerTransports.size();
     pool = new ShardPool(writerTransports, initialCount, settings, this::startShard);
@@ -130,6 +133,12 @@ public class ClientCore implements PuffinClient {
   public LogStandby openStandby(
       String name, long startSequenceInclusive, Consumer<List<LogRecord>> pageHandler) {
     return new Standby(this, name, startSequenceInclusive, pageHandler);
+  }
+
+  @Override
+  public LogStandby openStandbyAfter(
+      String name, RecordPosition start, Consumer<List<LogRecord>> pageHandler) {
+    return new Standby(this, name, start, pageHandler);
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.puffinwal.client.internal.handover;
 
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.internal.cluster.ClientFuture;
+import io.puffinwal.client.internal.reader.LossCheckingSubscriber;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
@@ -12,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Passes a stream's pages to a handler until any thread stops it. It holds no lock during a handler
  * call, so stopping never blocks. Thread-safe.
  */
-final class PageSubscriber implements Flow.Subscriber<List<LogRecord>> {
+final class PageSubscriber implements Flow.Subscriber<List<LogRecord>>, LossCheckingSubscriber {
   private final Consumer<List<LogRecord>> pageHandler;
   private final CompletableFuture<Void> end = new ClientFuture<>();
+  private volatile Consumer<MetadataEntry> lossCheck = entry -> {};
 
   // Guarded by this.
   private boolean isStopped;
@@ -50,6 +53,16 @@ final class PageSubscriber implements Flow.Subscriber<List<LogRecord>> {
     } else {
       end.completeExceptionally(firstFailure);
     }
+  }
+
+  /** Throws if {@code entry} proves the loss of a record before the stream's position. */
+  void checkLoss(MetadataEntry entry) {
+    lossCheck.accept(entry);
+  }
+
+  @Override
+  public void setLossCheck(Consumer<MetadataEntry> newLossCheck) {
+    lossCheck = newLossCheck;
   }
 
   @Override

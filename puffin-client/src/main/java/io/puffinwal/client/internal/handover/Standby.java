@@ -9,11 +9,14 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.RecordPosition;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.writer.PendingRelease;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,33 @@ public final class Standby implements LogStandby {
 
   public Standby(
       PuffinClient client, String name, long startSequence, Consumer<List<LogRecord>> pageHandler) {
+    this(
+        client,
+        name,
+        startSequence,
+        pageHandler,
+        client.openReader(name).tailRecords(startSequence));
+  }
+
+  public Standby(
+      PuffinClient client,
+      String name,
+      RecordPosition start,
+      Consumer<List<LogRecord>> pageHandler) {
+    this(
+        client,
+        name,
+        start.endSequence(),
+        pageHandler,
+        client.openReader(name).tailRecordsAfter(start));
+  }
+
+  private Standby(
+      PuffinClient client,
+      String name,
+      long startSequence,
+      Consumer<List<LogRecord>> pageHandler,
+      Flow.Publisher<List<LogRecord>> records) {
     this.client = client;
     this.name = name;
     this.startSequence = startSequence;
@@ -67,7 +97,7 @@ public final class Standby implements LogStandby {
                               (ended, replayFailure) ->
                                   failWaits(failure == null ? replayFailure : failure));
                 });
-    client.openReader(name).tailRecords(startSequence).subscribe(tail);
+    records.subscribe(tail);
   }
 
   @Override
@@ -111,7 +141,7 @@ public final class Standby implements LogStandby {
             .handle((writer, failure) -> true)
             .thenCompose(stopped -> tailEnd)
             .thenCompose(ended -> open)
-            .thenCompose(this::replayRemainder);
+            .thenCompose(writer -> replayRemainder(writer, pendingRelease.getOpenedEntry()));
     return WriterFutures.forwardWriter(
         takeover.whenComplete(
             (writer, failure) -> {
@@ -127,7 +157,9 @@ public final class Standby implements LogStandby {
     abort.complete(true);
   }
 
-  private CompletableFuture<LogWriter> replayRemainder(LogWriter writer) {
+  private CompletableFuture<LogWriter> replayRemainder(LogWriter writer, MetadataEntry entry) {
+    // R26: the open may have stopped the tail before that has noticed the loss.
+    tail.checkLoss(entry);
     long settledEnd = writer.getSettledEndSequence();
     if (nextSequence == settledEnd) {
       return CompletableFuture.completedFuture(writer);

@@ -336,7 +336,8 @@ final class PagePrefetcher {
       page.operation = null;
       stream.advance();
     } else {
-      handleRecords(page, service.convertRecords(name, page.segment, batch));
+      handleRecords(
+          page, service.convertRecords(name, stream.getLatestEntry(), page.segment, batch));
     }
   }
 

@@ -8,6 +8,7 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.OutcomeExpiredException;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.RecordPosition;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
@@ -108,6 +109,11 @@ public final class ReadService {
     return subscriptions;
   }
 
+  /** Thread-safe. */
+  public KnownPositions getKnownPositions() {
+    return shared.knownPositions();
+  }
+
   /** Returns a reader on one of the client's reader loops. Thread-safe. */
   public ReaderHandle openReader(LogName name) {
     return shared.readerFactory().apply(name);
@@ -178,6 +184,34 @@ public final class ReadService {
         name,
         archive -> archive.segmentCount() > 0,
         view -> new LogDescriber(cluster, name, view, future).start());
+  }
+
+  /**
+   * Reports whether the voters of all zones lack records of the closed segment that contains {@code
+   * sequence}.
+   */
+  public void checkSegmentLoss(
+      Scope scope, LogName name, long sequence, Consumer<Boolean> onResult) {
+    queryLog(
+        scope,
+        name,
+        LogQuery.Goal.ENTRY.withArchives(archive -> archive.containsSequence(sequence)),
+        view -> {
+          Segment segment = view.entry().findSegment(sequence);
+          if (segment == null || !segment.isClosed()) {
+            onResult.accept(false);
+            return;
+          }
+          var description = new CompletableFuture<LogDescription>();
+          LogView segmentView = view.withEntry(view.entry().withSegments(List.of(segment)));
+          new LogDescriber(cluster, name, segmentView, description).start();
+          var unused =
+              description.thenAccept(
+                  log ->
+                      onResult.accept(
+                          log.segments().get(0).replicas().stream()
+                              .allMatch(replica -> replica.lacksRecords(segment.endSequence()))));
+        });
   }
 
   public void listLogs(String prefix, CompletableFuture<List<String>> future) {
@@ -335,21 +369,42 @@ public final class ReadService {
         startOperation("getRange", name, future),
         name,
         archive -> false,
-        view -> future.complete(view.getRange()));
+        view -> {
+          getKnownPositions().addPosition(name, view.entry().findPosition(view.endSequence()));
+          future.complete(view.getRange());
+        });
+  }
+
+  /** Reads a page of the records that the log has now, whatever this client has seen before. */
+  public void readRecords(
+      LogName name, long start, long end, int maxBytes, CompletableFuture<List<LogRecord>> future) {
+    readRecords(
+        name,
+        ReadPosition.ofPosition(this, name, RecordPosition.ofSequence(start)),
+        end,
+        maxBytes,
+        future);
   }
 
   /** Implements {@link io.puffinwal.client.LogReader#readRecords} for valid arguments. */
-  public void readRecords(
-      LogName name, long start, long end, int maxBytes, CompletableFuture<List<LogRecord>> future) {
+  void readRecords(
+      LogName name,
+      ReadPosition start,
+      long end,
+      int maxBytes,
+      CompletableFuture<List<LogRecord>> future) {
     Scope scope = startOperation("readRecords", name, future);
+    cluster.runWhenReady(scope, start::observeClusterState);
     readPage(
         scope,
         name,
-        start,
+        start.getStartSequence(),
         end,
         maxBytes,
         new BatchAssembler(),
+        start,
         page -> {
+          start.publishPosition();
           scope.end();
           future.complete(page);
         });
@@ -368,6 +423,7 @@ public final class ReadService {
         sequence,
         sequence + 1,
         1,
+        /* position= */ null,
         createDiscardBackoff(),
         records -> {
           read.end();
@@ -477,16 +533,19 @@ public final class ReadService {
     return new PageFetcher(cluster, scheduler, scope, request, requester, onRecords, onDiscarded);
   }
 
-  public List<LogRecord> convertRecords(LogName name, Segment segment, RecordBatch batch) {
+  /** {@code entry} must not precede the epoch of {@code segment}. */
+  public List<LogRecord> convertRecords(
+      LogName name, MetadataEntry entry, Segment segment, RecordBatch batch) {
     List<LogRecord> records = new ArrayList<>(batch.count());
     batch.copyRecords(
-        segment.getId(name).getTimestampBytes(), new RecordCollector(segment, records));
+        segment.getId(name).getTimestampBytes(),
+        new RecordCollector(segment, entry.findHistoryNumber(segment.startSequence()), records));
     cluster.getCounters().add(Counters.Name.READ_RECORDS, records.size());
     return Collections.unmodifiableList(records);
   }
 
   /** A capturing lambda is a native call per push with the JVM options of conf/jvm. */
-  private record RecordCollector(Segment segment, List<LogRecord> records)
+  private record RecordCollector(Segment segment, long historyNumber, List<LogRecord> records)
       implements RecordBatch.RecordConsumer {
     @Override
     public void acceptRecord(
@@ -494,7 +553,13 @@ public final class ReadService {
       long sequence = segment.startSequence() + index;
       records.add(
           new LogRecord(
-              sequence, segment.epoch(), payload, timestampMillis, batchIndex, batchSize));
+              sequence,
+              segment.epoch(),
+              payload,
+              timestampMillis,
+              batchIndex,
+              batchSize,
+              historyNumber));
     }
   }
 
@@ -506,6 +571,7 @@ public final class ReadService {
       long end,
       int maxBytes,
       BatchAssembler assembler,
+      @Nullable ReadPosition position,
       Consumer<List<LogRecord>> onPage) {
     readRange(
         scope,
@@ -513,8 +579,12 @@ public final class ReadService {
         start,
         end,
         maxBytes,
+        position,
         createDiscardBackoff(),
         records -> {
+          if (position != null) {
+            position.addRecords(records);
+          }
           List<LogRecord> page = assembler.addRecords(records);
           if (page.isEmpty() && !records.isEmpty()) {
             readPage(
@@ -524,6 +594,7 @@ public final class ReadService {
                 assembler.getBatchEnd(),
                 Limits.MAX_READ_BYTES,
                 assembler,
+                position,
                 onPage);
           } else {
             onPage.accept(page);
@@ -533,7 +604,7 @@ public final class ReadService {
 
   /**
    * Reads a prefix of the committed records from {@code start} to {@code end}, which may end inside
-   * a batch.
+   * a batch. Fails if the log has lost a record before {@code position}.
    */
   private void readRange(
       Scope scope,
@@ -541,6 +612,7 @@ public final class ReadService {
       long start,
       long end,
       int maxBytes,
+      @Nullable ReadPosition position,
       Backoff backoff,
       Consumer<List<LogRecord>> onRecords) {
     queryLog(
@@ -553,6 +625,8 @@ public final class ReadService {
           long limit = Math.min(end, view.endSequence());
           if (failure != null) {
             scope.fail(failure);
+          } else if (position != null && !position.tryAdoptView(view, /* isFirst= */ true)) {
+            scope.fail(position.reportLoss());
           } else if (start >= limit) {
             onRecords.accept(List.of());
           } else {
@@ -560,7 +634,9 @@ public final class ReadService {
                 () ->
                     backoff.scheduleRetry(
                         cluster.getLoop(),
-                        () -> readRange(scope, name, start, end, maxBytes, backoff, onRecords));
+                        () ->
+                            readRange(
+                                scope, name, start, end, maxBytes, position, backoff, onRecords));
             Segment segment = view.entry().findSegment(start);
             if (segment == null) {
               retry.run();
@@ -573,7 +649,7 @@ public final class ReadService {
                       page,
                       request,
                       scheduler.getInFlightBytes().createRequester(),
-                      batch -> onRecords.accept(convertRecords(name, segment, batch)),
+                      batch -> onRecords.accept(convertRecords(name, view.entry(), segment, batch)),
                       retry)
                   .startRead();
             }
@@ -669,6 +745,7 @@ public final class ReadService {
         append.sequence() + 1,
         1,
         new BatchAssembler(),
+        /* position= */ null,
         batch -> (batch.isEmpty() || append.isOwnBatch().test(batch) ? onNoClone : onClone).run());
   }
 

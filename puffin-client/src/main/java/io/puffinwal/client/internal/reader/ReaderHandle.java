@@ -6,6 +6,7 @@ import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.RecordIterator;
+import io.puffinwal.client.RecordPosition;
 import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.protocol.LogName;
 import java.util.List;
@@ -43,10 +44,9 @@ public final class ReaderHandle implements LogReader {
     if (maxBytes < 1) {
       throw new IllegalArgumentException("maxBytes must be at least 1: value=" + maxBytes);
     }
+    ReadPosition start = createPosition(startSequenceInclusive, null);
     return dispatcher.submit(
-        future ->
-            service.readRecords(
-                name, startSequenceInclusive, endSequenceExclusive, maxBytes, future));
+        future -> service.readRecords(name, start, endSequenceExclusive, maxBytes, future));
   }
 
   @Override
@@ -54,8 +54,32 @@ public final class ReaderHandle implements LogReader {
       long startSequenceInclusive, long endSequenceExclusive) {
     return createPublisher(
         startSequenceInclusive,
+        /* startPosition= */ null,
         endSequenceExclusive,
         RecordStream.Kind.REPLAY,
+        /* settledEnd= */ 0,
+        () -> null);
+  }
+
+  @Override
+  public Flow.Publisher<List<LogRecord>> replayRecordsAfter(
+      RecordPosition start, long endSequenceExclusive) {
+    return createPublisher(
+        start.endSequence(),
+        start,
+        endSequenceExclusive,
+        RecordStream.Kind.REPLAY,
+        /* settledEnd= */ 0,
+        () -> null);
+  }
+
+  @Override
+  public Flow.Publisher<List<LogRecord>> tailRecordsAfter(RecordPosition start) {
+    return createPublisher(
+        start.endSequence(),
+        start,
+        Long.MAX_VALUE,
+        RecordStream.Kind.TAIL,
         /* settledEnd= */ 0,
         () -> null);
   }
@@ -70,6 +94,7 @@ public final class ReaderHandle implements LogReader {
   public Flow.Publisher<List<LogRecord>> tailRecords(long startSequenceInclusive) {
     return createPublisher(
         startSequenceInclusive,
+        /* startPosition= */ null,
         Long.MAX_VALUE,
         RecordStream.Kind.TAIL,
         /* settledEnd= */ 0,
@@ -80,6 +105,7 @@ public final class ReaderHandle implements LogReader {
   public Flow.Publisher<List<LogRecord>> tailCoalescedRecords(long startSequenceInclusive) {
     return createPublisher(
         startSequenceInclusive,
+        /* startPosition= */ null,
         Long.MAX_VALUE,
         RecordStream.Kind.COALESCED_TAIL,
         /* settledEnd= */ 0,
@@ -93,22 +119,41 @@ public final class ReaderHandle implements LogReader {
    */
   public Flow.Publisher<List<LogRecord>> replayKnownRecords(
       long start, long end, Supplier<@Nullable LogView> knownView) {
-    return createPublisher(start, end, RecordStream.Kind.REPLAY, /* settledEnd= */ end, knownView);
+    return createPublisher(
+        start,
+        /* startPosition= */ null,
+        end,
+        RecordStream.Kind.REPLAY,
+        /* settledEnd= */ end,
+        knownView);
   }
 
   private Flow.Publisher<List<LogRecord>> createPublisher(
       long start,
+      @Nullable RecordPosition startPosition,
       long end,
       RecordStream.Kind kind,
       long settledEnd,
       Supplier<@Nullable LogView> knownView) {
     checkRange(start, end);
     return subscriber -> {
-      RecordStream stream =
-          new RecordStream(dispatcher, service, name, start, end, kind, requireNonNull(subscriber));
       LogView view = knownView.get();
+      ReadPosition position =
+          startPosition == null
+              ? createPosition(start, view)
+              : ReadPosition.ofPosition(service, name, startPosition);
+      RecordStream stream =
+          new RecordStream(
+              dispatcher, service, name, position, end, kind, requireNonNull(subscriber));
       dispatcher.startStream(stream, () -> stream.start(view, settledEnd));
     };
+  }
+
+  /** Unlike the result of a query, {@code knownView} may be older than the client's positions. */
+  private ReadPosition createPosition(long start, @Nullable LogView knownView) {
+    long maxHistoryNumber =
+        knownView == null ? Long.MAX_VALUE : knownView.entry().getHistoryNumber();
+    return ReadPosition.ofSequence(service, name, start, maxHistoryNumber);
   }
 
   private static void checkRange(long start, long end) {

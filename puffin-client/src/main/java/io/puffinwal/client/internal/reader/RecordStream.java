@@ -61,6 +61,7 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
   /** Covers the records in {@link #assembler}, unless a consumer has reserved their batch. */
   private final PageCharge batchCharge;
 
+  private final ReadPosition position;
   private final DeliveryMode deliveryMode;
   private final PagePrefetcher prefetcher;
   private @Nullable TailFollower follower;
@@ -97,11 +98,6 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
    */
   private boolean isStalled;
 
-  /** Tracks every stream, but ends only a tail that has restarted. A consumer has its own. */
-  private LostRecordDetector lossDetector = new LostRecordDetector();
-
-  private boolean hasRestarted;
-
   /** See {@link RetainedSubscriber#setAssembling}. */
   private boolean isAssembling;
 
@@ -109,7 +105,7 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
       CallDispatcher dispatcher,
       ReadService service,
       LogName name,
-      long startSequence,
+      ReadPosition position,
       long endSequence,
       Kind kind,
       Flow.Subscriber<? super List<LogRecord>> subscriber) {
@@ -121,7 +117,16 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     this.endSequence = endSequence;
     this.subscriber = subscriber;
     retainedSubscriber = subscriber instanceof RetainedSubscriber retained ? retained : null;
-    nextSequence = startSequence;
+    this.position = position;
+    nextSequence = position.getStartSequence();
+    if (retainedSubscriber != null) {
+      position.setPosition(retainedSubscriber.getStartPosition());
+    }
+    Flow.Subscriber<?> target =
+        subscriber instanceof DeferredSubscriber<?> deferred ? deferred.getTarget() : subscriber;
+    if (target instanceof LossCheckingSubscriber checking) {
+      checking.setLossCheck(position::checkOpenedEntry);
+    }
     batchCharge = new PageCharge(service);
     deliveryMode = DeliveryMode.ofSubscriber(subscriber);
     // A consumer's backlog can be hours long, and must not take precedence over takeovers' replays.
@@ -181,6 +186,7 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     settledEndSequence = settledEnd;
     service.addStream(this);
     scope.addEndListener(this::releaseResources);
+    service.getCluster().runWhenReady(scope, position::observeClusterState);
     signalSubscription();
     if (follower != null) {
       refreshView();
@@ -254,6 +260,10 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     return kind == Kind.COALESCED_TAIL;
   }
 
+  MetadataEntry getLatestEntry() {
+    return position.getLatestEntry();
+  }
+
   boolean needsPushes() {
     return retainedSubscriber == null
         || getUnreadSequence() < retainedSubscriber.getPushEndSequence();
@@ -282,11 +292,12 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
   }
 
   /**
-   * Discards a tail's view if its metadata log is in {@code partitions}, because they may have lost
-   * the view's entry. A consumer starts another stream, and any other tail queries the log again.
+   * R26: discards the view if its metadata log is in {@code partitions}, because they may have lost
+   * the view's entry. A consumer starts another stream, and any other stream queries the log again.
    */
   void restartIfInPartitions(BitSet partitions) {
-    if (follower == null
+    boolean awaitsAdmission = follower == null && view == null && runningQuery == null;
+    if (awaitsAdmission
         || scope.isEnded()
         || !partitions.get(service.getCluster().getState().getMetadataLogId(name).partition())) {
       return;
@@ -296,10 +307,9 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
       return;
     }
     stopRequests();
-    follower = new TailFollower(service, name, scope, this);
+    position.publishPosition();
+    follower = follower == null ? null : new TailFollower(service, name, scope, this);
     view = null;
-    lossDetector = lossDetector.copyForRestart();
-    hasRestarted = true;
     refreshView();
   }
 
@@ -423,9 +433,7 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
   void addRecords(List<LogRecord> records, PageCharge charge) {
     isStalled = false;
     nextSequence += records.size();
-    if (!records.isEmpty()) {
-      lossDetector.setLastRecord(records.get(records.size() - 1));
-    }
+    position.addRecords(records);
     boolean isAtBatchStart = assembler.getHeldCount() == 0;
     List<LogRecord> page = assembler.addRecords(records);
     // R30: a batch is committed as a unit, so the rest of it exists even beyond the requested
@@ -578,30 +586,35 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
     }
   }
 
-  /** A tail would otherwise skip the records that replace the lost ones. */
+  /** R26: the stream would otherwise skip the records that replace the lost ones. */
   private boolean failIfRecordIsLost(LogView newView) {
-    PuffinException failure =
-        retainedSubscriber == null
-            ? findLossFailure(newView)
-            : retainedSubscriber.findLossFailure(newView.entry());
-    if (failure != null) {
-      fail(failure);
+    if (retainedSubscriber == null) {
+      PuffinException failure = newView.isDeleted() ? null : findLossFailure(newView);
+      if (failure != null) {
+        fail(failure);
+      }
+      return failure != null;
     }
-    return failure != null;
+    if (position.tryAdoptView(newView, /* isFirst= */ view == null)) {
+      retainedSubscriber.handleEntry(position.getLatestEntry());
+      return false;
+    }
+    // A consumer decides itself whether it fails, when it starts the next stream.
+    fail(new UnavailableException("The log has lost records: logName=" + name));
+    return true;
   }
 
   private @Nullable PuffinException findLossFailure(LogView newView) {
-    if (newView.isEndExact()
-        && newView.endSequence() < settledEndSequence
-        && !newView.isDeleted()) {
+    long exactEnd = newView.isEndExact() ? newView.endSequence() : Long.MAX_VALUE;
+    if (exactEnd < settledEndSequence) {
       return new ClosedException(
           "Replay stopped, because its log has lost records below the writer's settled end: logName=%s settledEndSequence=%d endSequence=%d. Open and replay the log to rebuild the state."
-              .formatted(name, settledEndSequence, newView.endSequence()));
+              .formatted(name, settledEndSequence, exactEnd));
     }
-    return lossDetector.detectLoss(newView.entry()) && hasRestarted && !newView.isDeleted()
-        ? new ClosedException(
-            "Tail stopped, because its log has lost a delivered record and assigns its sequence again: logName=%s sequence=%d epoch=%d. Replay the log to rebuild the state."
-                .formatted(name, lossDetector.getLastSequence(), lossDetector.getLastEpoch()))
+    boolean isFirst = view == null;
+    return (isFirst && exactEnd < position.getReadEndSequence())
+            || !position.tryAdoptView(newView, isFirst)
+        ? position.reportLoss()
         : null;
   }
 
@@ -637,6 +650,9 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
 
   private void releaseResources() {
     service.removeStream(this);
+    if (retainedSubscriber == null) {
+      position.publishPosition();
+    }
     readyPages.forEach(page -> page.charge.release());
     readyPages.clear();
     assembler.dropHeldRecords();

@@ -1,11 +1,10 @@
 package io.puffinwal.client.internal.reader;
 
 import io.puffinwal.client.LogRecord;
-import io.puffinwal.client.PuffinException;
+import io.puffinwal.protocol.LogPosition;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.List;
 import java.util.concurrent.Flow;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A consumer's subscriber to a tail. It also reads truncated records that are still retained (R26),
@@ -27,9 +26,9 @@ public interface RetainedSubscriber extends Flow.Subscriber<List<LogRecord>> {
   /** Reports, possibly repeatedly, that committed records wait for demand. */
   void handleBacklog();
 
-  /**
-   * Returns a failure if {@code entry} ends the tail, as by proving that a delivered record is
-   * lost.
-   */
-  @Nullable PuffinException findLossFailure(MetadataEntry entry);
+  /** Returns the position at the stream's first sequence. */
+  LogPosition getStartPosition();
+
+  /** Receives each later entry, if it contains all records that the stream has delivered. */
+  void handleEntry(MetadataEntry entry);
 }

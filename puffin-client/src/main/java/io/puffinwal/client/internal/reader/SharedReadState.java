@@ -20,7 +20,8 @@ public record SharedReadState(
     ReadWindow window,
     Function<LogName, ReaderHandle> readerFactory,
     Map<LogEpoch, Long> ambiguousSequenceByEpoch,
-    UnknownAppendTable unknownAppends) {
+    UnknownAppendTable unknownAppends,
+    KnownPositions knownPositions) {
   /** Identifies a writer. */
   public record LogEpoch(LogName name, long epoch) {}
 }

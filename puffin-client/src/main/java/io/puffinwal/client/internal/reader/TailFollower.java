@@ -346,7 +346,8 @@ final class TailFollower {
         return;
       }
       usedCreditBytes += records.getSizeBytes();
-      stream.addRecords(service.convertRecords(name, segment, records), charge);
+      stream.addRecords(
+          service.convertRecords(name, stream.getLatestEntry(), segment, records), charge);
       if (!stream.needsPushes()) {
         cancelSegmentSubscription();
       } else if (rotationState == RotationState.OVERDUE) {

@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.UnavailableException;
 import io.puffinwal.client.internal.clock.ClockQuery;
 import io.puffinwal.client.internal.clock.ClockReading;
 import io.puffinwal.client.internal.cluster.ClusterView;
@@ -131,6 +132,9 @@ final class LogOpener {
 
     private long continuityLossCount;
 
+    /** R26: that of the cluster state by which the grants were counted. */
+    private long historyNumber;
+
     Attempt(long epoch) {
       super(
           LogOpener.this.cluster,
@@ -162,6 +166,7 @@ final class LogOpener {
       }
       if (promise <= epoch && isQuorum(votes, vote -> vote.result() == Result.OK)) {
         continuityLossCount = cluster.getContinuity().getLossCount();
+        historyNumber = cluster.getState().historyNumber();
         votes.removeIf(vote -> vote.result() != Result.OK);
         grants = votes;
         tombstoneGeneration = StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes);
@@ -322,6 +327,9 @@ final class LogOpener {
     private void placeSegment(Backoff backoff, IntConsumer onPlaced) {
       if (scope.isEnded()) {
         return;
+      } else if (historyNumber != cluster.getState().historyNumber()) {
+        handleHistoryChange();
+        return;
       }
       Route appendRoute =
           cluster.getAppendRoute(context.placement().choosePartition(metadataLogId));
@@ -330,6 +338,21 @@ final class LogOpener {
         backoff.scheduleRetry(cluster.getLoop(), () -> placeSegment(backoff, onPlaced));
       } else {
         onPlaced.accept(appendRoute.getPartition());
+      }
+    }
+
+    /**
+     * R26: the settled end may follow a loss, and so needs the new number. But the grants may be
+     * lost too, and another opener may then have this epoch under that number.
+     */
+    private void handleHistoryChange() {
+      if (canRetryAbove(epoch)) {
+        restartAtEpoch(epoch + 1);
+      } else {
+        scope.fail(
+            new UnavailableException(
+                "An operator has given up a disk during the open: logName=%s epoch=%d. Open the log with a greater epoch."
+                    .formatted(metadataLogId.name(), epoch)));
       }
     }
 
@@ -350,6 +373,7 @@ final class LogOpener {
               .raiseTimestamp(segment == null ? 0 : tail.getMaxTimestampMillis())
               .startEpoch(
                   epoch, ownerId, startSequence + end.end(), end.epoch(), partition, opening)
+              .startHistory(historyNumber, previous)
               .expireOutcomes(
                   Instant.ofEpochMilli(opening.timeMillis()),
                   cluster.getSettings().outcomeRetention());
@@ -374,12 +398,7 @@ final class LogOpener {
           () -> {
             finish();
             ConsumerReset.resetLostCursors(
-                cluster,
-                scope,
-                metadataLogId,
-                grants,
-                entry.epochStartSequence(),
-                () -> finishOpen(entry, position));
+                cluster, scope, metadataLogId, grants, entry, () -> finishOpen(entry, position));
           },
           (reservationGrants, reservedEnd) -> repeatEntry(entry, reservationGrants, reservedEnd));
     }

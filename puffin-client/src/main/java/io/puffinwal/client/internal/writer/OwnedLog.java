@@ -156,6 +156,10 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
   }
 
   /** Thread-safe. */
+  LogName getName() {
+    return name;
+  }
+
   AppendQueue getQueue() {
     return queue;
   }

@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.internal.cluster.ClientFuture;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletionStage;
  */
 public final class PendingRelease extends ClientFuture<Boolean> {
   private final CompletableFuture<Boolean> abort = new CompletableFuture<>();
+  private volatile MetadataEntry openedEntry = MetadataEntry.NONE;
 
   private PendingRelease() {}
 
@@ -31,6 +33,15 @@ public final class PendingRelease extends ClientFuture<Boolean> {
   /** Returns true after {@link #abortOpen}. */
   public boolean isAborted() {
     return abort.isDone();
+  }
+
+  /** Returns the first entry of the open's epoch. Valid once the open has returned its writer. */
+  public MetadataEntry getOpenedEntry() {
+    return openedEntry;
+  }
+
+  void setOpenedEntry(MetadataEntry entry) {
+    openedEntry = entry;
   }
 
   CompletableFuture<Boolean> getAbort() {

@@ -124,6 +124,9 @@ public final class WriteService implements Watcher {
     Consumer<OpenedLog> onOpened =
         opened -> {
           operation.end();
+          if (release != null) {
+            release.setOpenedEntry(opened.entry());
+          }
           OwnedLog log = new OwnedLog(context, opened, this::removeLog);
           dispatcher.registerCall(log);
           logs.add(log);
@@ -213,6 +216,12 @@ public final class WriteService implements Watcher {
 
   private void removeLog(OwnedLog log) {
     if (logs.remove(log)) {
+      context
+          .reads()
+          .getKnownPositions()
+          .addPosition(
+              log.getName(),
+              log.getCommittedEntry().findPosition(log.getQueue().getCommittedEnd()));
       cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, -1);
     }
   }

@@ -136,7 +136,8 @@ public final class WriterHandle implements LogWriter {
   @Override
   public boolean containsPosition(RecordPosition position) {
     return position.endSequence() <= queue.getCommittedEnd()
-        && RecordPositions.matchesEntry(position, openedEntry);
+        && RecordPositions.matchesEntry(
+            position, openedEntry, context.cluster().getState().isRestored());
   }
 
   @Override

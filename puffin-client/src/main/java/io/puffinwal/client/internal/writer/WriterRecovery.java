@@ -277,7 +277,10 @@ final class WriterRecovery {
             lease.checkFencing();
             backoff.scheduleRetry(cluster.getLoop(), compareRest);
           } else if (commitEqualBatches(
-              batchPart, context.reads().convertRecords(id.name(), segment, batch))) {
+              batchPart,
+              context
+                  .reads()
+                  .convertRecords(id.name(), metadataLog.getCommittedEntry(), segment, batch))) {
             compareRest.run();
           } else {
             onClone.run();

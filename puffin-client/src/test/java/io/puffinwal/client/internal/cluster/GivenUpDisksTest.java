@@ -6,6 +6,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -48,6 +49,15 @@ class GivenUpDisksTest {
         .containsExactly(1);
   }
 
+  @Test
+  void followsOnlyTheHistoryNumberAtLevel7() {
+    ClusterState previous = HEALTHY.withFeatureLevel(Release.RELEASE_041_FEATURE_LEVEL);
+    ClusterState givenUp = GIVEN_UP.withFeatureLevel(Release.RELEASE_041_FEATURE_LEVEL);
+
+    assertThat(listAffectedPartitions(previous, previous.startHistory())).containsExactly(0, 1);
+    assertThat(listAffectedPartitions(previous, givenUp)).isEmpty();
+  }
+
   private static List<Integer> listAffectedPartitions(ClusterState previous, ClusterState current) {
     return GivenUpDisks.selectAffectedPartitions(previous, current).stream().boxed().toList();
   }
@@ -58,6 +68,7 @@ class GivenUpDisksTest {
       nodes.put(
           id, new NodeInfo(id, id, id + ":1", 1, NodeInfo.Mode.ACTIVE, NodeInfo.Condition.HEALTHY));
     }
-    return new ClusterState(new UUID(0, 1), 1, 0, "a", ZONES, nodes, List.of(FULL, FULL));
+    return new ClusterState(new UUID(0, 1), 1, 0, "a", ZONES, nodes, List.of(FULL, FULL))
+        .withFeatureLevel(Release.RELEASE_040_FEATURE_LEVEL);
   }
 }
