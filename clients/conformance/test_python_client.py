@@ -46,6 +46,20 @@ def test_timeouts_tell_pending_from_not_accepted(cluster, gateway, client, log_n
     asyncio.run(append_with_asyncio())
 
 
+def test_read_continues_only_after_a_record_that_the_log_has(client, log_name):
+    with client.open_writer(log_name) as writer:
+        writer.append_batch([b"first", b"second"])
+        writer.append_record(b"third")
+    reader = client.open_reader(log_name)
+    first, second, third = reader.replay_records(0).iterate_records()
+
+    assert list(reader.replay_records_after(first, 2).iterate_records()) == [second]
+    with reader.tail_records_after(second) as tail:
+        assert next(tail) == [third]
+    with pytest.raises(puffinwal.ClosedError, match="has lost"):
+        next(reader.replay_records_after(second._replace(history_number=second.history_number + 1)))
+
+
 def test_invalid_append_uses_no_sequence(client, log_name):
     with client.open_writer(log_name) as writer:
         for payloads in [[], [b""] * 1001, [LARGE_PAYLOAD, b"x"]]:

@@ -1,5 +1,7 @@
 package io.puffinwal.cli;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,15 +21,13 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 
 /**
  * Upgrades a cluster under load node by node, rolls it back, upgrades it again and raises the
- * level. The old release is a real build of the previous version, and so are the clients until the
+ * level. The old release is a real build of an earlier version, and so are the clients until the
  * raise.
  */
 class RollingUpgradeIT extends CommandClusterFixture {
-  private static final String PREVIOUS_VERSION = "0.3.1";
   private static final String HISTORY_FLAGS = " --run upgrade --history history --logs 16";
 
   /**
@@ -37,34 +37,41 @@ class RollingUpgradeIT extends CommandClusterFixture {
   private static final String OLD_RECORDER_TIMEOUT_FLAG = " --timeout 201s";
 
   private final List<Process> clients = new ArrayList<>();
+  private long nextFeedSequence;
 
   @AfterEach
   void killClients() {
     clients.forEach(Process::destroyForcibly);
   }
 
-  @Test
-  void upgradesRollsBackAndRaisesTheLevelWithoutAFailedAppend() throws Exception {
-    EarlierRelease oldRelease = EarlierRelease.buildRelease(PREVIOUS_VERSION);
+  @ParameterizedTest
+  @CsvSource({"0.3.1, 3, 5", "0.4.0, 5, 6"})
+  void upgradesRollsBackAndRaisesTheLevelWithoutAFailedAppend(String oldVersion, int oldMinLevel, int oldLevel) throws Exception {
+    EarlierRelease oldRelease = EarlierRelease.buildRelease(oldVersion);
     runner.selectRelease(oldRelease);
     runner.startCluster("--tls");
     Process oldRecorder = startRecorder("--duration 1h" + OLD_RECORDER_TIMEOUT_FLAG);
     AtomicBoolean isAppending = new AtomicBoolean(true);
     FutureTask<Long> appendCount = startAppends(isAppending);
+    verifyCursor();
 
     runner.selectCurrentRelease();
     runner.runSuccessfully("node check --config cluster/a1.yaml");
-    restartZones(Release.CURRENT.version());
+    restartZones(Release.CURRENT.version(), oldLevel);
     // The old release must read what new nodes and a new client have written at its level.
     assertThat(startRecorder("--duration 5s").waitFor()).isZero();
-    verifyImportRefusal();
+    verifyCursor();
+    if (oldLevel == Release.MIN_FEATURE_LEVEL) {
+ verifyImportRefusal();
+ }
     runner.selectRelease(oldRelease);
-    restartZones(PREVIOUS_VERSION);
+    restartZones(oldVersion, oldLevel);
+    verifyCursor();
     runner.selectCurrentRelease();
-    restartZones(Release.CURRENT.version());
+    restartZones(Release.CURRENT.version(), oldLevel);
 
     assertThat(runner.runCommand("cluster raise-level --yes").assertExitCode(1).stderr())
-        .contains("a client has version " + PREVIOUS_VERSION)
+        .contains("a client has version " + oldVersion)
         .doesNotContain("node a1");
     assertThat(oldRecorder.isAlive()).isTrue();
     oldRecorder.destroyForcibly().waitFor();
@@ -86,11 +93,13 @@ class RollingUpgradeIT extends CommandClusterFixture {
         .hasSize((int) oldRecordCount)
         .containsOnly("record");
     verifyTimestamps();
-    verifyRefusal(oldRelease);
+    verifyCursor();
+    verifyRefusal(oldRelease, oldMinLevel + "-" + oldLevel);
+    verifyCursor();
   }
 
   /** Replaces each zone's node and ZooKeeper server by the selected release, of {@code version}. */
-  private void restartZones(String version) throws Exception {
+  private void restartZones(String version, int featureLevel) throws Exception {
     for (LocalNode node : openCluster().getNodes()) {
       node.process().kill();
       openCluster().getZooKeepers().get(node.zoneIndex()).kill();
@@ -100,7 +109,18 @@ class RollingUpgradeIT extends CommandClusterFixture {
     JsonNode status = runner.runSuccessfully("cluster status -o json").parseJson();
     assertThat(status.get("nodes").findValuesAsText("version"))
         .containsExactly(version, version, version);
-    assertThat(status.get("featureLevel").asInt()).isEqualTo(Release.MIN_FEATURE_LEVEL);
+    assertThat(status.get("featureLevel").asInt()).isEqualTo(featureLevel);
+  }
+
+  /** The selected release must continue at the cursor that the previous call has committed. */
+  private void verifyCursor() throws Exception {
+    runner.runCommand("log append feed/1", "record\n").assertExitCode(0);
+    Process consumer = runner.startCommand("consumer read feed --prefix feed/");
+    clients.add(consumer);
+    assertThat(consumer.inputReader().readLine()).contains("\"sequence\":" + nextFeedSequence + ",");
+    nextFeedSequence++;
+    runner.waitForOutput("consumer describe feed", "feed/1 +" + nextFeedSequence + " +" + nextFeedSequence);
+    consumer.destroyForcibly().waitFor();
   }
 
   /** The single record would be accepted at level 5, and the batch after it would not. */
@@ -144,7 +164,7 @@ class RollingUpgradeIT extends CommandClusterFixture {
   }
 
   /** The old release must leave the data directory of a higher level as it is. */
-  private void verifyRefusal(EarlierRelease oldRelease) throws Exception {
+  private void verifyRefusal(EarlierRelease oldRelease, String oldLevels) throws Exception {
     LocalNode node = openCluster().getNodes().getFirst();
     node.process().kill();
     Map<Path, FileTime> expectedTimes = readModificationTimes(node.dataDirectory());
@@ -154,7 +174,7 @@ class RollingUpgradeIT extends CommandClusterFixture {
     assertThat(readModificationTimes(node.dataDirectory())).isEqualTo(expectedTimes);
     runner.waitForRefusal(
         "log list --timeout 3s",
-        "clientVersions=3-5 nodeVersion=" + Release.CURRENT.maxFeatureLevel());
+        "clientVersions=" + oldLevels + " nodeVersion=" + Release.CURRENT.maxFeatureLevel());
     runner.selectCurrentRelease();
     runner.startCluster("--tls");
     runner.runSuccessfully("cluster health --wait 2m");

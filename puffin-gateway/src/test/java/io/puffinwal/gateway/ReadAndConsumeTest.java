@@ -106,6 +106,23 @@ class ReadAndConsumeTest extends GatewayFixture {
     assertThat(listSequences(pollPages(openConsumer()))).containsExactly(3L, 4L, 5L);
   }
 
+  /** No open has had the epoch after the writer's, so a record of it is lost. */
+  @Test
+  void lostRecordNeitherStartsAReadNorCommitsItsReplacement() throws Exception {
+    long epoch = appendBatches(2, 3, 1).getEpoch();
+    ReadRecordsRequest.Builder read = createRead().setStartSequence(3).setPreviousEpoch(epoch);
+    var consumer = openConsumer();
+    ConsumeRequest.Builder commit = createCommit(2, 2).toBuilder();
+    commit.getCommitBuilder().getLastRecordsBuilder(0).setEpoch(epoch + 1);
+
+    assertThat(stub.readRecords(read.build()).next().getRecords(0).getSequence()).isEqualTo(3);
+    assertThat(catchThrowable(() -> stub.readRecords(read.setPreviousEpoch(epoch + 1).build()).next()))
+        .hasMessageContaining("has lost");
+    consumer.call.sendMessage(commit.build());
+    assertThat(consumer.takeResponse().hasFailure()).isFalse();
+    assertThat(listSequences(pollPages(openConsumer()))).startsWith(0L);
+  }
+
   /** The first poll with a page leaves several responses in the consumer's buffer. */
   @Test
   void revocationDoesNotWaitBehindABacklog() throws Exception {

@@ -69,7 +69,20 @@ final class LogReplica<S extends LogState> {
 
   /** Returns true if the open of {@code writer} has settled every record of this state. */
   boolean isSettledBy(LogWriter writer) {
-    return positions.stream().allMatch(writer::containsPosition);
+    return positions.stream().allMatch(position -> isSettledBy(writer, position));
+  }
+
+  /**
+   * A snapshot without a position is taken to have history number 0. An application's own snapshot
+   * has none either, and shows its later number by a truncation, which no owner makes for a refused one.
+   */
+  private static boolean isSettledBy(LogWriter writer, RecordPosition position) {
+    boolean isOfLaterHistory =
+        position.epoch() == 0
+            && position.historyNumber() == 0
+            && writer.getPosition(writer.getStartSequence()).historyNumber() > 0;
+    return writer.containsPosition(
+        isOfLaterHistory ? RecordPosition.ofSequence(position.endSequence()) : position);
   }
 
   void loadSnapshot(Snapshot snapshot) {

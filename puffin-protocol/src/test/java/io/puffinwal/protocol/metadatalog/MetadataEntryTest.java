@@ -214,9 +214,9 @@ final class MetadataEntryTest {
 
   @Test
   void refusesALaterFormat() {
-    assertThatThrownBy(() -> MetadataEntryCodec.decode(new byte[] {6}))
+    assertThatThrownBy(() -> MetadataEntryCodec.decode(new byte[] {7}))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("version=6");
+        .hasMessageContaining("version=7");
   }
 
   private static MetadataEntry createFormat1Entry() {

@@ -162,6 +162,59 @@ class GroupAfterLossTest extends LossFixture {
     assertLostRecordIsNotServed(standby, name);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownerServesSnapshotsFromBeforeAndAfterATrueStatement(boolean isDefaultStore) {
+    startCluster(1, 1);
+    String name = findLog(0);
+    var store = new MemorySnapshotStore();
+    store.keepsPosition = false;
+    UnaryOperator<OwnerGroupBuilder<PayloadList>> configure =
+        builder ->
+            (isDefaultStore ? builder : builder.setSnapshotStore(store)).setSnapshotIntervalBytes(1);
+    assertThat(serveUntilTruncated(name, configure)).isEqualTo("record-0;");
+    makeTrueStatement();
+    openAndAppend(name, "second");
+    assertThat(serveUntilTruncated(name, configure)).isEqualTo("record-0;second;");
+
+    assertThat(serveUntilTruncated(name, configure)).isEqualTo("record-0;second;");
+  }
+
+  @Test
+  void ownerServesTheApplicationsSnapshotOfATruncatedLogAfterATrueStatement() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    makeTrueStatement();
+    openAndAppend(name, "second");
+    var store = new MemorySnapshotStore();
+    store.latest = Optional.of(new Snapshot(2, new byte[] {0, 1, 's'}));
+    runClient(client -> client.openWriter(name).thenCompose(writer -> writer.truncateLog(2)));
+
+    assertThat(serveUntilTruncated(name, builder -> builder.setSnapshotStore(store))).isEqualTo("s");
+  }
+
+  private void makeTrueStatement() {
+    killNodes(List.of("a0", "b0"));
+    startNodes(List.of("a0"));
+    declareGone("b0", "a0");
+    assertThat(cluster.getState().historyNumber()).isPositive();
+  }
+
+  /** Returns the state of a member that stops once a snapshot covers the whole log. */
+  private String serveUntilTruncated(
+      String logName, UnaryOperator<OwnerGroupBuilder<PayloadList>> configure) {
+    PuffinClient client = createClient();
+    Member owner = startMember(client, logName, configure);
+    cluster.waitUntil(() -> !owner.group().listServedLogs().isEmpty(), TIMEOUT);
+    cluster.runFor(Duration.ofSeconds(10));
+    LogRange range = getRange(logName);
+    assertThat(range.startSequenceInclusive()).isEqualTo(range.endSequenceExclusive());
+    String payloads = waitForResult(owner.group().readState(logName, state -> state.payloads));
+    owner.process().pause();
+    client.close();
+    return payloads;
+  }
+
   @Test
   void ownerServesASnapshotFromBeforeARestore() {
     startCluster(1, 1);

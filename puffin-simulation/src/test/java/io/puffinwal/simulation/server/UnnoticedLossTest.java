@@ -1,5 +1,8 @@
 package io.puffinwal.simulation.server;
 
+import io.puffinwal.protocol.cluster.Release;
+import io.puffinwal.simulation.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,6 +57,25 @@ class UnnoticedLossTest extends LossFixture {
   @Test
   void consumerSkipsNoReplacementAfterARebuildFromRestoredDisks() {
     assertConsumerSkipsNoReplacement(this::loseRecordInRebuild);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-610: no history number marks the loss below feature level 7",
+      withExceptions = KnownIssue.Reproduced.class)
+  void consumerSkipsNoReplacementAfterAFalseStatementAtLevel6() {
+    startCluster(1, 2);
+    cluster.changeState(state -> state.withFeatureLevel(Release.RELEASE_040_FEATURE_LEVEL));
+    String name = findLog(0);
+    openConsumer(name).close();
+    loseRecordByFalseStatement(name, () -> {});
+    appendReplacements(name);
+
+    storeCursor(name, /* sequence= */ 2, /* epoch= */ 0, IntStream.range(0, 2));
+
+    List<String> payloads = listPayloads(pollPages(openConsumer(name)));
+    assertThat(payloads).endsWith("next");
+    KnownIssue.assertFixed(() -> assertThat(payloads).contains("replacement"));
   }
 
   @Test
