@@ -1,7 +1,5 @@
 package io.puffinwal.cli;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,6 +19,8 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Upgrades a cluster under load node by node, rolls it back, upgrades it again and raises the
@@ -46,7 +46,8 @@ class RollingUpgradeIT extends CommandClusterFixture {
 
   @ParameterizedTest
   @CsvSource({"0.3.1, 3, 5", "0.4.0, 5, 6"})
-  void upgradesRollsBackAndRaisesTheLevelWithoutAFailedAppend(String oldVersion, int oldMinLevel, int oldLevel) throws Exception {
+  void upgradesRollsBackAndRaisesTheLevelWithoutAFailedAppend(
+      String oldVersion, int oldMinLevel, int oldLevel) throws Exception {
     EarlierRelease oldRelease = EarlierRelease.buildRelease(oldVersion);
     runner.selectRelease(oldRelease);
     runner.startCluster("--tls");
@@ -62,8 +63,8 @@ class RollingUpgradeIT extends CommandClusterFixture {
     assertThat(startRecorder("--duration 5s").waitFor()).isZero();
     verifyCursor();
     if (oldLevel == Release.MIN_FEATURE_LEVEL) {
- verifyImportRefusal();
- }
+      verifyImportRefusal();
+    }
     runner.selectRelease(oldRelease);
     restartZones(oldVersion, oldLevel);
     verifyCursor();
@@ -117,9 +118,11 @@ class RollingUpgradeIT extends CommandClusterFixture {
     runner.runCommand("log append feed/1", "record\n").assertExitCode(0);
     Process consumer = runner.startCommand("consumer read feed --prefix feed/");
     clients.add(consumer);
-    assertThat(consumer.inputReader().readLine()).contains("\"sequence\":" + nextFeedSequence + ",");
+    assertThat(consumer.inputReader().readLine())
+        .contains("\"sequence\":" + nextFeedSequence + ",");
     nextFeedSequence++;
-    runner.waitForOutput("consumer describe feed", "feed/1 +" + nextFeedSequence + " +" + nextFeedSequence);
+    runner.waitForOutput(
+        "consumer describe feed", "feed/1 +" + nextFeedSequence + " +" + nextFeedSequence);
     consumer.destroyForcibly().waitFor();
   }
 

@@ -116,7 +116,8 @@ class ReadAndConsumeTest extends GatewayFixture {
     commit.getCommitBuilder().getLastRecordsBuilder(0).setEpoch(epoch + 1);
 
     assertThat(stub.readRecords(read.build()).next().getRecords(0).getSequence()).isEqualTo(3);
-    assertThat(catchThrowable(() -> stub.readRecords(read.setPreviousEpoch(epoch + 1).build()).next()))
+    assertThat(
+            catchThrowable(() -> stub.readRecords(read.setPreviousEpoch(epoch + 1).build()).next()))
         .hasMessageContaining("has lost");
     consumer.call.sendMessage(commit.build());
     assertThat(consumer.takeResponse().hasFailure()).isFalse();

@@ -74,7 +74,8 @@ final class LogReplica<S extends LogState> {
 
   /**
    * A snapshot without a position is taken to have history number 0. An application's own snapshot
-   * has none either, and shows its later number by a truncation, which no owner makes for a refused one.
+   * has none either, and shows its later number by a truncation, which no owner makes for a refused
+   * one.
    */
   private static boolean isSettledBy(LogWriter writer, RecordPosition position) {
     boolean isOfLaterHistory =

@@ -171,7 +171,8 @@ class GroupAfterLossTest extends LossFixture {
     store.keepsPosition = false;
     UnaryOperator<OwnerGroupBuilder<PayloadList>> configure =
         builder ->
-            (isDefaultStore ? builder : builder.setSnapshotStore(store)).setSnapshotIntervalBytes(1);
+            (isDefaultStore ? builder : builder.setSnapshotStore(store))
+                .setSnapshotIntervalBytes(1);
     assertThat(serveUntilTruncated(name, configure)).isEqualTo("record-0;");
     makeTrueStatement();
     openAndAppend(name, "second");
@@ -190,7 +191,8 @@ class GroupAfterLossTest extends LossFixture {
     store.latest = Optional.of(new Snapshot(2, new byte[] {0, 1, 's'}));
     runClient(client -> client.openWriter(name).thenCompose(writer -> writer.truncateLog(2)));
 
-    assertThat(serveUntilTruncated(name, builder -> builder.setSnapshotStore(store))).isEqualTo("s");
+    assertThat(serveUntilTruncated(name, builder -> builder.setSnapshotStore(store)))
+        .isEqualTo("s");
   }
 
   private void makeTrueStatement() {

@@ -1,8 +1,5 @@
 package io.puffinwal.simulation.server;
 
-import io.puffinwal.protocol.cluster.Release;
-import io.puffinwal.simulation.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +7,9 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.KnownIssue;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients that keep running while acknowledged writes are lost beyond the fault model. */
 class UnnoticedLossTest extends LossFixture {
