@@ -30,7 +30,8 @@ public final class LogHistory {
    *
    * @param deletedEpoch the greatest epoch whose deletion of the log has been acknowledged
    */
-  public record Bounds(long epoch, long startSequence, long endSequence, long deletedEpoch) {}
+  public record Bounds(
+      long epoch, long startSequence, long endSequence, long deletedEpoch, long timeNanos) {}
 
   private record Owner(long settledStart, long settledEnd, List<AppendHistory> appends) {}
 
@@ -63,7 +64,12 @@ public final class LogHistory {
   }
 
   public Bounds getBounds() {
-    return new Bounds(provenEpoch, provenStart, committedAppends.size(), deletedEpoch);
+    return new Bounds(
+        provenEpoch,
+        provenStart,
+        committedAppends.size(),
+        deletedEpoch,
+        oracle.scheduler.getNowNanos());
   }
 
   public List<AppendHistory> listAcceptedAppends() {

@@ -13,6 +13,7 @@ import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import io.puffinwal.simulation.runtime.Violation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -48,6 +49,7 @@ public final class Oracle {
 
   private boolean ignoresViolations;
   private int maxFeatureLevel;
+  private boolean hasHistoryNumber;
   private int minFeatureLevel = Integer.MAX_VALUE;
 
   /** One drop per consumer while a rebuild's conflict may reset the cursors; otherwise null. */
@@ -107,9 +109,21 @@ public final class Oracle {
     return new MessageChecker(this);
   }
 
+  /**
+   * R26: returns true if a read from the bare {@code sequence} cannot tell a true statement from a
+   * loss: it has started beyond the log's end, or has waited long enough for a statement and an
+   * open.
+   */
+  public boolean isReadStartAmbiguous(LogHistory.Bounds before, long sequence) {
+    return hasHistoryNumber
+        && (sequence > before.endSequence()
+            || scheduler.getNowNanos() - before.timeNanos() >= Duration.ofSeconds(1).toNanos());
+  }
+
   /** Checks a cluster state that the metadata store has just accepted. */
   public void checkClusterState(ClusterState state) {
     maxFeatureLevel = Math.max(maxFeatureLevel, state.featureLevel());
+    hasHistoryNumber |= state.historyNumber() > 0;
     minFeatureLevel = Math.min(minFeatureLevel, state.featureLevel());
     membershipChecker.checkState(state);
     for (ConsumerRegistration consumer : state.consumers().registrations()) {

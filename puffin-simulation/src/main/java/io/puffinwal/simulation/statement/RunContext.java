@@ -110,7 +110,7 @@ final class RunContext {
   /** Checks that {@code failure} reports a loss only after a rollback. */
   void checkFailure(String source, Throwable failure) {
     scheduler.writeTrace(source, "fails:", failure);
-    if (failure instanceof ClosedException && failure.toString().contains("has lost")) {
+    if (failure instanceof ClosedException && failure.toString().contains(" lost ")) {
       reportedLossCount++;
       require(
           rollbackCount > 0,

@@ -332,7 +332,9 @@ public final class SimulatedClient {
       log.checkNotFound(before);
       return true;
     }
-    return false;
+    return failure instanceof ClosedException
+        && failure.toString().contains("may have lost the record before the read's start")
+        && oracle.isReadStartAmbiguous(before, sequence);
   }
 
   /** Reports a failure that the API does not allow for every operation. */

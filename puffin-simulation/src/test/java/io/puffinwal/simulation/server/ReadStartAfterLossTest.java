@@ -10,9 +10,11 @@ import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.RecordPosition;
+import io.puffinwal.protocol.message.GetStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Flow;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -92,6 +94,39 @@ class ReadStartAfterLossTest extends LossFixture {
         waitForResult(client.openStandbyAfter(name, replacement, _ -> {}).takeOverLog());
     assertThat(writer.containsPosition(lost)).isFalse();
     assertThat(writer.containsPosition(replacement)).isTrue();
+  }
+
+  /** Another process has read the lost record, and the tail gets no view before the next open. */
+  @Test
+  void tailThatStartsDuringTheOutageFailsAtTheBoundary() {
+    String name = startLog();
+    var isDropping = new AtomicBoolean(true);
+    PuffinClient client =
+        createInterceptedClient(
+            request -> isDropping.get() && request instanceof GetStatus ? null : request);
+    List<RecordingSubscriber> tails = new ArrayList<>();
+    loseWrites(
+        0,
+        () ->
+            tails.add(
+                subscribe(client.openReader(name).tailRecords(openAndAppend(name, "lost") + 1))));
+    appendReplacements(name);
+
+    isDropping.set(false);
+
+    assertThatThrownBy(() -> waitForResult(tails.getFirst().end))
+        .hasMessageContaining("may have lost");
+  }
+
+  @Test
+  void tailFromBeyondTheEndFailsAtTheFirstOpenAfterTheStatement() {
+    String name = startLog();
+    loseWrites(0, () -> openAndAppend(name, "lost"));
+    RecordingSubscriber tail = startTail(name, 2);
+
+    appendReplacements(name);
+
+    assertThat(tail.end.exceptionNow()).hasMessageContaining("may have lost");
   }
 
   @Test

@@ -14,10 +14,13 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.TruncatedException;
+import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.disk.MemoryDisk;
@@ -251,6 +254,34 @@ class ReadersAfterLossTest extends LossFixture {
             .commitEvents(List.of(page)));
 
     assertThat(listPayloads(pollPages(openConsumer(name)))).containsExactly("second");
+  }
+
+  @Test
+  void consumerAndTruncatedTailFailAtAnArchiveThatNoNodeReturns() {
+    startCluster(1, 1);
+    String name = findLog(0);
+    openConsumer(name).close();
+    cluster.changeState(ClusterState::startHistory);
+    PuffinClient client =
+        createInterceptedClient(builder -> builder.setMaxEntryItemCount(8), request -> request);
+    for (int count = 0; count < 30; count++) {
+      waitForResult(waitForResult(client.openWriter(name)).appendRecord(new byte[1]));
+    }
+    waitForResult(waitForResult(client.openWriter(name)).truncateLog(31));
+    PuffinClient reader =
+        createInterceptedClient(request -> isArchiveRead(request) ? null : request);
+    var tail = new RecordingSubscriber();
+
+    reader.openReader(name).tailRecords(0).subscribe(tail);
+    LogConsumer consumer = waitForResult(reader.openConsumer("warehouse", name));
+    cluster.runFor(TIMEOUT);
+
+    assertThat(tail.end.exceptionNow()).isInstanceOf(TruncatedException.class);
+    assertThatThrownBy(() -> pollPages(consumer)).hasMessageContaining("has lost an archive");
+  }
+
+  private static boolean isArchiveRead(Message request) {
+    return request instanceof Read read && read.id().isArchive();
   }
 
   /** Returns a log whose entry in partition 0 lists record 1, which partition 1 has lost. */

@@ -23,6 +23,7 @@ import io.puffinwal.runtime.Backoff;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -381,16 +382,15 @@ final class FollowedLog {
 
   private void handleTailEnd(Throwable cause) {
     if (cause instanceof UnavailableException
+        || cause instanceof CancellationException
         || cause instanceof TruncatedException
         || cause instanceof LogNotFoundException) {
       hasFailed = true;
-      boolean hasDelivered = getNextSequence() > startPosition.sequence();
-      if (hasDelivered) {
+      if (getNextSequence() > startPosition.sequence()) {
         backoff.resetDelay();
       }
       boolean mayBeAtLostRecord =
-          !hasDelivered
-              && cause instanceof UnavailableException
+          cause instanceof UnavailableException
               && context.cluster().getState().mayHaveGivenUpDisk();
       backoff.scheduleRetry(
           context.cluster().getLoop(),

@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.reader;
 
+import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
@@ -13,6 +14,7 @@ import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * R16: finds the metadata log's tail, then the tail of its open segment. Stops as soon as the
@@ -75,6 +77,11 @@ public final class LogQuery {
       return ENTRY.withArchives(archive -> archive.containsEpoch(epoch));
     }
 
+    /** Returns false for a goal that needs the exact end in any case, as a description does. */
+    boolean isRead() {
+      return sufficientEndIfBlocked != Long.MAX_VALUE;
+    }
+
     public Goal withArchives(Predicate<Archive> isRequired) {
       return new Goal(needsProof, readSequence, sufficientEnd, sufficientEndIfBlocked, isRequired);
     }
@@ -86,6 +93,7 @@ public final class LogQuery {
   private final Goal goal;
   private final Consumer<LogView> onView;
   private final Backoff backoff = QuorumBackoff.createBackoff();
+  private @Nullable Long firstMissNanos;
 
   public LogQuery(
       ClusterView cluster, Scope scope, LogName name, Goal goal, Consumer<LogView> onView) {
@@ -148,7 +156,9 @@ public final class LogQuery {
   }
 
   private void loadArchives(LogView view) {
-    if (view.entry().findArchive(goal.isArchiveRequired) == null) {
+    Archive archive = view.entry().findArchive(goal.isArchiveRequired);
+    // A read of a truncated record fails, and must not wait for an archive that may be lost.
+    if (archive == null || (goal.isRead() && goal.readSequence < view.startSequence())) {
       onView.accept(view);
       return;
     }
@@ -159,14 +169,30 @@ public final class LogQuery {
             goal.isArchiveRequired,
             entry -> {
               if (entry == null) {
-                scope.recordProblem("no node returned an archive of the metadata: log=" + name);
-                scope.reportBlocked();
-                cluster.suspectStaleState();
-                restart();
+                handleMissingArchive(archive);
               } else if (!scope.isEnded()) {
                 onView.accept(view.withEntry(entry));
               }
             });
+  }
+
+  /** R22: a consumer's query has no timeout, but must not wait silently for a lost archive. */
+  private void handleMissingArchive(Archive archive) {
+    long nowNanos = cluster.getLoop().getNanoTime();
+    long startNanos = firstMissNanos == null ? nowNanos : firstMissNanos;
+    firstMissNanos = startNanos;
+    if (nowNanos - startNanos > 2 * cluster.getSettings().operationTimeout().toNanos()
+        && cluster.getState().mayHaveGivenUpDisk()) {
+      scope.fail(
+          new ClosedException(
+              "Query stopped, because its log has lost an archive of its metadata: logName=%s startSequence=%d endSequence=%d. Unless a disk with it can return, let the consumer commit a page with the last record of that range."
+                  .formatted(name, archive.startSequence(), archive.endSequence())));
+      return;
+    }
+    scope.recordProblem("no node returned an archive of the metadata: log=" + name);
+    scope.reportBlocked();
+    cluster.suspectStaleState();
+    restart();
   }
 
   private void querySegment(LogView view, Segment segment) {

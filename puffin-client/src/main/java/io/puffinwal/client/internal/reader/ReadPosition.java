@@ -21,10 +21,17 @@ import org.jspecify.annotations.Nullable;
  * the client's history number at the call.
  */
 final class ReadPosition {
+  /**
+   * A first view that arrives this soon has not waited for a statement and an open. Its boundaries
+   * precede the call, even if the client was idle and has an earlier history number.
+   */
+  private static final long MIN_OUTAGE_NANOS = 1_000_000_000;
+
   private final ClusterView cluster;
   private final KnownPositions knownPositions;
   private final LogName name;
   private final RecordPosition start;
+  private final long startNanos;
 
   /** The client's positions that include the record before the start. */
   private final List<KnownPosition> startPositions;
@@ -40,12 +47,16 @@ final class ReadPosition {
 
   private volatile boolean isReported;
 
+  /** Whether only {@link #startHistoryNumber} has suggested a loss. */
+  private volatile boolean isLossUncertain;
+
   private ReadPosition(
       ReadService service, LogName name, RecordPosition start, List<KnownPosition> startPositions) {
     cluster = service.getCluster();
     knownPositions = service.getKnownPositions();
     this.name = name;
     this.start = start;
+    startNanos = cluster.getLoop().getNanoTime();
     this.startPositions = startPositions;
     observeClusterState();
   }
@@ -118,15 +129,15 @@ final class ReadPosition {
     } else if (isLost(entry)) {
       return false;
     }
-    latestEntry = entry;
     if (position == null) {
       // The log may have lost the start and have no boundary yet.
-      startHistoryNumber = Math.min(startHistoryNumber, entry.getHistoryNumber());
+      startHistoryNumber = Math.min(getStartHistoryNumber(), entry.getHistoryNumber());
       LogPosition listed = entry.findPosition(start.endSequence());
       if (listed.sequence() <= view.endSequence() && listed.epoch() != LogPosition.UNKNOWN_EPOCH) {
         position = listed;
       }
     }
+    latestEntry = entry;
     return true;
   }
 
@@ -156,6 +167,11 @@ final class ReadPosition {
     if (current != null) {
       knownPositions.markReported(name, current);
     }
+    if (isLossUncertain) {
+      return new ClosedException(
+          "Read stopped, because an operator has given up a disk, and its log may have lost the record before the read's start: logName=%s sequence=%d. Read from a RecordPosition, or replay the log to rebuild the state."
+              .formatted(name, start.endSequence() - 1));
+    }
     return new ClosedException(
         "Read stopped, because its log has lost a delivered record or the one before the read's start: logName=%s sequence=%d. Replay the log to rebuild the state."
             .formatted(name, (current == null ? start.endSequence() : current.sequence()) - 1));
@@ -172,10 +188,21 @@ final class ReadPosition {
 
   private boolean isStartLost(MetadataEntry entry) {
     ClusterState state = cluster.findNewestState();
-    return continuesLostPosition(entry)
-        || (start.historyNumber() == LogRecord.UNKNOWN_HISTORY
-            && entry.findHistoryNumber(start.endSequence() - 1) > startHistoryNumber)
-        || !RecordPositions.matchesEntry(start, entry, state != null && state.isRestored());
+    if (continuesLostPosition(entry)
+        || !RecordPositions.matchesEntry(start, entry, state != null && state.isRestored())) {
+      return true;
+    }
+    isLossUncertain =
+        start.historyNumber() == LogRecord.UNKNOWN_HISTORY
+            && entry.findHistoryNumber(start.endSequence() - 1) > getStartHistoryNumber();
+    return isLossUncertain;
+  }
+
+  private long getStartHistoryNumber() {
+    boolean hasView = latestEntry.epoch() != MetadataEntry.NONE.epoch();
+    return hasView || cluster.getLoop().getNanoTime() - startNanos >= MIN_OUTAGE_NANOS
+        ? startHistoryNumber
+        : Long.MAX_VALUE;
   }
 
   /**

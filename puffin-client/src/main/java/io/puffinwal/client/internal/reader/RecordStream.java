@@ -21,6 +21,7 @@ import io.puffinwal.runtime.SchedulingGroup;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicLong;
@@ -303,7 +304,7 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
       return;
     }
     if (retainedSubscriber != null) {
-      fail(new UnavailableException("An operator has given up a disk: logName=" + name));
+      endWithError(new CancellationException("An operator has given up a disk: logName=" + name));
       return;
     }
     stopRequests();
@@ -600,7 +601,7 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
       return false;
     }
     // A consumer decides itself whether it fails, when it starts the next stream.
-    fail(new UnavailableException("The log has lost records: logName=" + name));
+    endWithError(new CancellationException("The log has lost records: logName=" + name));
     return true;
   }
 

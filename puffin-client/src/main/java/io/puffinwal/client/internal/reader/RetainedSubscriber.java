@@ -12,6 +12,9 @@ import java.util.concurrent.Flow;
  *
  * <p>Pushes need no demand. Without space, the stream drops the push and stops further ones; the
  * records then form a backlog, which it reads one page per unit of demand.
+ *
+ * <p>After a possible loss, the stream ends with a {@link
+ * java.util.concurrent.CancellationException}.
  */
 public interface RetainedSubscriber extends Flow.Subscriber<List<LogRecord>> {
   /** Returns true if the stream may deliver a push now. */

@@ -130,6 +130,7 @@ public final class WriteService implements Watcher {
           OwnedLog log = new OwnedLog(context, opened, this::removeLog);
           dispatcher.registerCall(log);
           logs.add(log);
+          publishPosition(log);
           cluster.getCounters().add(Counters.Name.OPENED_WRITERS, 1);
           cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, 1);
           LogWriter writer = new WriterHandle(context, log, name, opened.entry());
@@ -214,14 +215,18 @@ public final class WriteService implements Watcher {
     scheduleRenewals();
   }
 
+  /** R26: the application may continue the records of {@code log} by a read from their end. */
+  private void publishPosition(OwnedLog log) {
+    context
+        .reads()
+        .getKnownPositions()
+        .addPosition(
+            log.getName(), log.getCommittedEntry().findPosition(log.getQueue().getCommittedEnd()));
+  }
+
   private void removeLog(OwnedLog log) {
     if (logs.remove(log)) {
-      context
-          .reads()
-          .getKnownPositions()
-          .addPosition(
-              log.getName(),
-              log.getCommittedEntry().findPosition(log.getQueue().getCommittedEnd()));
+      publishPosition(log);
       cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, -1);
     }
   }
