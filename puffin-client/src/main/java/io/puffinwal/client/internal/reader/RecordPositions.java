@@ -1,5 +1,7 @@
 package io.puffinwal.client.internal.reader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.RecordPosition;
 import io.puffinwal.protocol.LogPosition;
@@ -51,7 +53,9 @@ public final class RecordPositions {
     Archive archive = entry.findArchive(each -> each.containsSequence(endSequence - 1));
     boolean isArchived =
         archive != null && archive.firstEpoch() >= entry.history().oldestResolvableEpoch();
-    if (isArchived && position.epoch() != 0 && !archive.containsEpoch(position.epoch())) {
+    if (isArchived
+        && position.epoch() != 0
+        && !requireNonNull(archive).containsEpoch(position.epoch())) {
       return false;
     }
     boolean mayBeRestored = isClusterRestored && listed.epoch() == 0 && !isArchived;

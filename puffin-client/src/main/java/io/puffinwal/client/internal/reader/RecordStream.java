@@ -632,7 +632,12 @@ final class RecordStream implements RetainedSubscription, CallDispatcher.Pending
                 ? result.startSequence()
                 : result.entry().retainedSequence());
     // Pushes or pages that are on their way may still deliver records that are truncated by now.
-    boolean isReceiving = prefetcher.isFetching() && !result.isDeleted() && !isStalled;
+    // No query loads the archive of a truncated record.
+    boolean isReceiving =
+        prefetcher.isFetching()
+            && !result.isDeleted()
+            && !isStalled
+            && result.entry().findArchive(this::containsNextSequence) == null;
     if (failure != null
         && !isReceiving
         && (follower == null || !follower.mayStillReceive(result))) {
