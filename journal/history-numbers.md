@@ -1,6 +1,6 @@
 # History numbers
 
-Topic: consumers. Date: 2027-01-10. Result: Reverted after its second independent test found a wrong answer, although it skipped far fewer records than what it replaced.
+Topic: consumers. Date: 2027-01-10. Result: Reverted before 0.4.0, and [applied again as feature level 7](history-numbers-level-7.md), which supersedes the parts about level 5 and the revert.
 
 ## The problem
 

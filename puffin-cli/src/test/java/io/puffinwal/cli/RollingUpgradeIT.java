@@ -54,7 +54,10 @@ class RollingUpgradeIT extends CommandClusterFixture {
     Process oldRecorder = startRecorder("--duration 1h" + OLD_RECORDER_TIMEOUT_FLAG);
     AtomicBoolean isAppending = new AtomicBoolean(true);
     FutureTask<Long> appendCount = startAppends(isAppending);
-    verifyCursor();
+    boolean hasConsumerCommand = oldLevel > Release.MIN_FEATURE_LEVEL;
+    if (hasConsumerCommand) {
+      verifyCursor();
+    }
 
     runner.selectCurrentRelease();
     runner.runSuccessfully("node check --config cluster/a1.yaml");
@@ -67,7 +70,9 @@ class RollingUpgradeIT extends CommandClusterFixture {
     }
     runner.selectRelease(oldRelease);
     restartZones(oldVersion, oldLevel);
-    verifyCursor();
+    if (hasConsumerCommand) {
+      verifyCursor();
+    }
     runner.selectCurrentRelease();
     restartZones(Release.CURRENT.version(), oldLevel);
 
