@@ -43,7 +43,13 @@ The first design reset all consumers at a statement below its level. A node of 0
 
 ## Results
 
-@@RESULTS
+| Seeds | Command | Failures |
+|---|---|---|
+| 2051000000-2051001499 | `bin/simulate --false-statements` | 0 |
+| 2061000000-2061001099 | `bin/simulate` | 0 |
+
+The false-statement runs now also continue a record that was read up to 15 s earlier, by its sequence or from another client's position, and each failure has one of four invariants. They have no forks, groups or backups, which only scripted tests cover.
+`RollingUpgradeIT` upgrades a real build of 0.4.0 under load, rolls it back and raises the level, and a consumer continues at its cursor after each step.
 
 One of the first 1,500 false-statement seeds failed (2050001699, `NO_SILENT_STALL`): a tail waited for a lost archive, although its record was truncated. A read of a truncated record now loads no archive, and a consumer fails at a lost one.
 The first form of that fix made a tail with a running fetch query forever (ordinary seed 2061000077).
