@@ -56,6 +56,7 @@ final class MetadataLogWriter {
 
   private boolean isSuspended;
   private boolean hasSeenCloneEntry;
+  private boolean mayEntryBeLost;
 
   /** The end that the last recovery has reserved, or 0. */
   private long reservedEnd;
@@ -238,8 +239,18 @@ final class MetadataLogWriter {
             .formatted(metadataLogId.name(), commit.epoch()));
   }
 
+  /**
+   * R26: if the committed entry is lost, the surviving one may need the segments that are obsolete
+   * in it. They are therefore kept until the next commit.
+   */
+  void recordPossibleLoss() {
+    mayEntryBeLost = true;
+  }
+
   void deleteObsoleteSegments() {
-    cleaner.deleteSegments(committedEntry);
+    if (!mayEntryBeLost) {
+      cleaner.deleteSegments(committedEntry);
+    }
   }
 
   /** Sends the waiting changes, if any, unless an entry is in flight. */
@@ -288,6 +299,7 @@ final class MetadataLogWriter {
           committedEntry = entry;
           commit = position;
           sentEntries = List.of();
+          mayEntryBeLost = false;
           deleteObsoleteSegments();
           inFlightCallbacks.forEach(Runnable::run);
           inFlightCallbacks = List.of();

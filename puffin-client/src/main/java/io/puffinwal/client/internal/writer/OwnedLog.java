@@ -345,6 +345,9 @@ final class OwnedLog implements CallDispatcher.PendingCall, ClockMonitor.ClockUs
   }
 
   void suspendIfInPartitions(BitSet partitions) {
+    if (partitions.get(metadataLogId.partition())) {
+      metadataLog.recordPossibleLoss();
+    }
     if (partitions.get(appender.getPartition()) || partitions.get(metadataLogId.partition())) {
       suspend();
     }
