@@ -57,5 +57,6 @@ The first form of that fix made a tail with a running fetch query forever (ordin
 ## Cost
 
 - A cursor takes 32 bytes of heap instead of 16, and the cursors' budget has doubled. A `LogRecord` has one more field, and a page allocates one position. The append path is unchanged.
+- `bench/run-scenario reads replay replay replay replay tail --megabytes 600 --record-bytes 100 --rate 0 --node-capacity 2GiB`, three runs each on 32 AMD EPYC cores: the median of 15 reads was 511 MB/s (433 to 595), against 527 (445 to 607) before. The CPU time of a run was 278 s against 283. Both differences are within the spread.
 - A client keeps up to 16,384 positions, about 3 MB with short names.
 - After a lost open, a consumer repeats the surviving epoch. If it has committed that epoch again before the log's next open, a deletion waits until the log has another record or the instance restarts.
