@@ -64,7 +64,7 @@ The first four rows have six nodes, three writers, 600 logs and 12,000 records/s
 
 No metric counts frames. By construction, a split adds one frame per flush, and one socket write for each node that differs. These splits were one or two moves among three writers.
 
-On a capped link, real TCP stops the acknowledgements altogether. Four of the five observed moves were therefore moves of all remaining shares from a failed voter.
+On a capped link, real TCP stops the acknowledgements altogether. Five of the six moves observed under a cap were therefore moves of all remaining shares from a failed voter.
 The gain over 0.4.0's stall of several seconds came from [moves that need no quorum](moves-without-quorum.md): without them, shares stalled for 5.9 s in a run with one writer, although the decision came within a second.
 
 ## What failed
