@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.placement.DelayEstimator;
-import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.Release;
@@ -45,7 +44,6 @@ final class AppendStream {
   private final FrameBuilder builder;
   private final FrameWindow window;
   private final StreamSender sender;
-  private final AckSampler sampler;
   private Membership membership;
 
   /** The zones whose bits in the frames are votes in {@link #membership}. */
@@ -77,7 +75,6 @@ final class AppendStream {
         new FrameBuilder(
             cluster.getLoop(), context.trigger(), context.sendBudget(), cluster::allocateBuffer);
     window = new FrameWindow(context, builder);
-    sampler = new AckSampler(context, route);
     sender = new StreamSender(cluster, route, streamId, slots, window, voters);
   }
 
@@ -165,7 +162,6 @@ final class AppendStream {
   /** Sends the builder's frames, and the watermark if a reader waits for it. */
   void sendFrames() {
     sender.sendFrames();
-    sampler.handleFlush(window.getEndSequence());
     sender.sendWatermark(/* isForAllVoters= */ false);
   }
 
@@ -213,7 +209,6 @@ final class AppendStream {
       return;
     }
     Voter voter = voters.get(zoneIndex);
-    sampler.handleAck(zoneIndex, ack.endSequence());
     boolean isVoting =
         ack.refusals().isEmpty() || ack.refusals().get(0).response().result() != Result.NOT_VOTER;
     if (!isVoting) {
@@ -243,7 +238,6 @@ final class AppendStream {
 
   /** Returns true if the stream needs no tick or flush until it is used again. */
   boolean handleTick() {
-    sampler.handleTick();
     // A voter that has fallen silent is no longer awaited.
     settleOldestFrames();
     removeAbandonedFrames();
@@ -427,10 +421,7 @@ final class AppendStream {
         continue;
       }
       if (isQuorumOfVotes(acceptingZones)) {
-        LogName name = frame.getLogName(start);
-        context.placement().recordCommit(name, frame.getRunBytes(start, end));
-        int partition = route.getPartition();
-        if (context.placement().chooseDestination(name, partition) != partition) {
+        if (isLeaving) {
           requireNonNull(slots.findHandler(frame.getSlot(start))).requestMove();
         }
         frame.commitRun(start, end);

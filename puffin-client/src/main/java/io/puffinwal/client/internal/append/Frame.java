@@ -5,7 +5,6 @@ import io.netty.buffer.Unpooled;
 import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.internal.cluster.AppendTimings;
 import io.puffinwal.protocol.Limits;
-import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.FrameAck;
@@ -213,15 +212,6 @@ final class Frame {
 
   int getRecordCount() {
     return recordCount;
-  }
-
-  LogName getLogName(int recordIndex) {
-    return queues[recordIndex].getName();
-  }
-
-  /** Returns the encoded size of the records from {@code startIndex} to before {@code endIndex}. */
-  int getRunBytes(int startIndex, int endIndex) {
-    return offsets[endIndex] - offsets[startIndex];
   }
 
   int getSlot(int recordIndex) {

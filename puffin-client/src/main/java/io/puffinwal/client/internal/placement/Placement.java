@@ -1,6 +1,5 @@
 package io.puffinwal.client.internal.placement;
 
-import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 
 /** Chooses the partitions of one event loop's segments. Not thread-safe. */
@@ -12,21 +11,6 @@ public interface Placement {
 
   /** Returns the partition that a log in {@code partition} should be in, which may be the same. */
   int chooseDestination(int partition);
-
-  /** Like {@link #chooseDestination(int)}, for one log, which may leave although others stay. */
-  default int chooseDestination(LogName name, int partition) {
-    return chooseDestination(partition);
-  }
-
-  /** Records that a log has committed records that took {@code byteCount} in their frame. */
-  default void recordCommit(LogName name, int byteCount) {}
-
-  /**
-   * Records the time from a frame's flush to a voter's answer.
-   *
-   * @param isPending true if the answer has yet to arrive
-   */
-  default void recordAckLatency(String nodeId, long latencyNanos, boolean isPending) {}
 
   /** Records that appends in {@code partition} have stalled. Call it in each tick of the stall. */
   default void recordStall(int partition) {}

@@ -40,7 +40,7 @@ final class MoveControl {
    * log leaves an unreachable quorum also if the placement has not moved yet, or never does.
    */
   int chooseDestination(QuorumLogId metadataLogId, int partition, MoveCause cause) {
-    int destination = placement.chooseDestination(metadataLogId.name(), partition);
+    int destination = placement.chooseDestination(partition);
     if (destination != partition
         || cause != MoveCause.UNREACHABLE_QUORUM
         || failedSearchTick == cluster.getTick()) {

@@ -12,10 +12,10 @@ import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
+import io.puffinwal.client.internal.placement.AffinityPlacement;
 import io.puffinwal.client.internal.placement.DelayEstimator;
 import io.puffinwal.client.internal.placement.HashPlacement;
 import io.puffinwal.client.internal.placement.Placement;
-import io.puffinwal.client.internal.placement.SharePlacement;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.AsyncSemaphore;
@@ -78,7 +78,7 @@ public final class WriteService implements Watcher {
     Placement placement =
         switch (cluster.getSettings().placementPolicy()) {
           case HASH -> new HashPlacement(cluster);
-          case AFFINITY -> new SharePlacement(cluster);
+          case AFFINITY -> new AffinityPlacement(cluster, delays);
         };
     scheduler = new AppendScheduler(cluster, placement, delays, clock);
     ClockMonitor clockMonitor =
