@@ -1,12 +1,12 @@
 # Placement by shares of a thread's logs
 
-Topic: client. Date: 2027-01-10. Result: Shares end the stall on a saturated node, but are no faster than moving whole threads by measured latency, and fail under a cost per writer. Not merged.
+Topic: client. Date: 2027-01-10. Result: Reverted. Beside a saturated node [at full size](full-size-0.4.1.md), the p99 was 774 ms, against 58 ms for moving whole threads by measured latency.
 
 ## Problem
 
 Release 0.4.0 keeps all logs of a writer thread in one partition, and limits moves by a capacity that it infers from the nodes' CPU time.
 At full size, writers therefore stayed on a saturated node for a whole zone outage. This design moves parts of a thread's logs instead.
-It competed with the prototype (dc1642db) and with the measured placement of whole threads (849df0c4). The figures are those of 9e1beb85.
+It competed with the prototype (7729b1ce) and with the measured placement of whole threads (849df0c4). Its code is in commit 163553f6.
 
 ## Design
 
@@ -71,7 +71,7 @@ The gain over 0.4.0's stall of several seconds came from [moves that need no quo
 
 | Attempt | Result |
 |---|---|
-| Move by latency alone (2b6a5498) | A queue drains later than its load falls, so all writers left the saturated node and saturated the next one. With a follow-up change, the p99 was 177 ms five seconds later |
+| Move by latency alone | A queue drains later than its load falls, so all writers left the saturated node and saturated the next one. With a follow-up change, the p99 was 177 ms five seconds later |
 | A further step every 300 ms | The source was emptied before the first step had an effect. Steps now wait for four times the delay |
 | One rate limit for all zones | After delays in two zones, a writer stayed on a voter of 600 ms in the third for 20 s |
 | Correct space only above 40%, in proportion to the difference | Space follows load one retention period later, so each correction recurred. Three threads had 57 to 763 refusals at 81%. Evening out the load from 20% gives 3 to 9 |
@@ -79,7 +79,7 @@ The gain over 0.4.0's stall of several seconds came from [moves that need no quo
 
 ## Verdict
 
-Keep the placement of whole threads, unless a full-size run shows that several connections per writer lower the tail.
+The placement of whole threads stays. At full size, shares left the saturated node in steps, and the p99 stayed above 200 ms for eleven seconds instead of reaching 140 ms for two.
 Shares move fewer logs, and only they spread one thread over several nodes. But they recover later, and do not close KI-335 or KI-380.
 They are not small either: 1,720 new lines and 140 shared ones, against 1,450 in 0.4.0. Failures, restarts, declarations and polls need the same code in both designs, and partial moves need a controller with damping.
 
