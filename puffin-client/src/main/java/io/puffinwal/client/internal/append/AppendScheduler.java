@@ -11,6 +11,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -30,6 +31,9 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
    */
   private static final int MAX_DIRECT_STREAM_COUNT = 16;
 
+  /** After a longer interval without a tick or flush, other processes may have taken over the logs. */
+  private static final long MIN_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
+
   private final ClusterView cluster;
   private final FlushTrigger trigger;
   private final AppendContext context;
@@ -44,9 +48,12 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   /** The active streams that may have something to send at the next flush. */
   private final Set<AppendStream> flushedStreams = new LinkedHashSet<>();
 
+  private long pauseDeadlineNanos;
+
   public AppendScheduler(
       ClusterView cluster, Placement placement, DelayEstimator delays, ClusterClock clock) {
     this.cluster = cluster;
+    pauseDeadlineNanos = cluster.getLoop().getNanoTime() + MIN_PAUSE_NANOS;
     trigger =
         new FlushTrigger(cluster.getLoop(), delays::getMeanRoundTripNanos, this::flushStreams);
     MemoryBudget budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
@@ -154,6 +161,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   @Override
   public void handleTick() {
+    detectPause();
     trigger.handleTick();
 
     runBacklogListeners();
@@ -214,7 +222,20 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     }
   }
 
+  /**
+   * A resumed process has a full window for every log. If the logs are fenced, those records would
+   * only delay the other writers of their nodes (journal/bursts-at-full-size.md).
+   */
+  private void detectPause() {
+    long nowNanos = cluster.getLoop().getNanoTime();
+    if (nowNanos - pauseDeadlineNanos > 0) {
+      streamById.values().forEach(stream -> stream.getSlots().limitToProbes());
+    }
+    pauseDeadlineNanos = nowNanos + MIN_PAUSE_NANOS;
+  }
+
   private void flushStreams() {
+    detectPause();
     runBacklogListeners();
     flushedStreams.forEach(AppendStream::updateMoveCause);
     if (!backlogs.isEmpty() && backlogs.sendLogs()) {

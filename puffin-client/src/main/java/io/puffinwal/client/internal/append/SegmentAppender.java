@@ -46,6 +46,10 @@ public final class SegmentAppender
   private @Nullable SpaceQuery spaceQuery;
 
   private @Nullable Runnable onDrained;
+
+  /** No append at or above this sequence is sent until all those below it are committed. */
+  private long probeEnd;
+
   private long bulkEndTick;
   private int pendingTruncationCount;
   private boolean hasCommitted;
@@ -216,6 +220,12 @@ public final class SegmentAppender
   }
 
   @Override
+  public void limitToProbe() {
+    queue.pauseSending();
+    probeEnd = queue.getSentEnd() + 1;
+  }
+
+  @Override
   public void failWriter(String problem) {
     segment.scope().fail(new RequestRefusedException(problem));
   }
@@ -305,6 +315,9 @@ public final class SegmentAppender
       return 0;
     }
     long maxEnd = retry == null ? Long.MAX_VALUE : retry.getSendableEnd();
+    if (queue.getCommittedEnd() < probeEnd) {
+      maxEnd = Math.min(maxEnd, probeEnd);
+    }
     if (spaceQuery != null && spaceQuery.hasFoundSpace()) {
       spaceQuery = null;
     }

@@ -26,6 +26,9 @@ final class SlotTable {
     /** Offers the log a move in a later task, if it has an uncommitted append or truncation. */
     void requestMoveIfPending();
 
+    /** Sends one further append, and the later ones only after its commit. */
+    void limitToProbe();
+
     /** Stops the writer, because no retry can succeed. */
     void failWriter(String problem);
   }
@@ -77,6 +80,10 @@ final class SlotTable {
   /** Offers a move to every log that waits for a commit. */
   void requestPendingMoves() {
     handlers.values().forEach(Handler::requestMoveIfPending);
+  }
+
+  void limitToProbes() {
+    handlers.values().forEach(Handler::limitToProbe);
   }
 
   void restartMoves() {
