@@ -79,6 +79,9 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
   private final int maxInFlightCount;
   private final int maxPendingCount;
 
+  /** The end of the {@link CatchUpLimiter}'s period, or 0 if no other log was committing. */
+  private final long catchUpEndTick;
+
   // Guarded by this.
   private final PendingAppendList backlog = new PendingAppendList();
   private long acceptedEnd;
@@ -149,6 +152,10 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
             startSequence,
             this::handleCommit);
     acceptedEnd = startSequence;
+    catchUpEndTick =
+        context.catchUpWindow().hasRecentCommit(context.cluster().getLoop().getNanoTime())
+            ? context.cluster().getTick() + CatchUpLimiter.PERIOD_TICKS
+            : 0;
   }
 
   /** Implements {@link LogWriter#appendRecord} for valid arguments. Thread-safe. */
@@ -853,6 +860,20 @@ public final class AppendQueue implements Frame.Source, MemoryBudget.Waiter {
     long payloadBytes =
         acceptedPayloadBytes - backlogPayloadBytes - commits.getReleasedPayloadBytes();
     return payloadBytes + (countPendingAppends() - backlogCount) * RECORD_OVERHEAD_BYTES;
+  }
+
+  boolean isInCatchUpPeriod() {
+    return context.cluster().getTick() < catchUpEndTick;
+  }
+
+  /** Returns true if the {@link CatchUpLimiter} applies. It never delays a single append. */
+  boolean isCatchingUp() {
+    if (!isInCatchUpPeriod()) {
+      return false;
+    }
+    synchronized (this) {
+      return countPendingAppends() > 1;
+    }
   }
 
   boolean hasRecordsInFrames() {

@@ -11,6 +11,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.ReadWindow;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -31,7 +32,9 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
    */
   private static final int MAX_DIRECT_STREAM_COUNT = 16;
 
-  /** After a longer interval without a tick or flush, other processes may have taken over the logs. */
+  /**
+   * After a longer interval without a tick or flush, other processes may have taken over the logs.
+   */
   private static final long MIN_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
 
   private final ClusterView cluster;
@@ -64,6 +67,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
             delays,
             budget,
             new SendBudget(budget),
+            new ReadWindow(CatchUpLimiter.MIN_WINDOW_BYTES),
             trigger,
             new StallTimeout(),
             clock,
@@ -253,7 +257,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
       }
       stream.sendFrames();
       if (stream.isCongested()
-          || backlogs.hasWaitingLogs(stream)
+          || backlogs.hasWaitingLiveLogs(stream)
           || stream.getMoveCause() != MoveCause.PLACEMENT) {
         stream.getBuilder().withdrawFrames();
       } else if (stream.getRoute().getTrafficClass() == TrafficClass.APPEND) {

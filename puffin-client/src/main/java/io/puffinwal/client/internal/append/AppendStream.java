@@ -44,6 +44,7 @@ final class AppendStream {
   private final FrameBuilder builder;
   private final FrameWindow window;
   private final StreamSender sender;
+  private final CatchUpLimiter catchUpLimiter;
   private Membership membership;
 
   /** The zones whose bits in the frames are votes in {@link #membership}. */
@@ -76,6 +77,7 @@ final class AppendStream {
             cluster.getLoop(), context.trigger(), context.sendBudget(), cluster::allocateBuffer);
     window = new FrameWindow(context, builder);
     sender = new StreamSender(cluster, route, streamId, slots, window, voters);
+    catchUpLimiter = new CatchUpLimiter(context.catchUpWindow());
   }
 
   Route getRoute() {
@@ -108,6 +110,16 @@ final class AppendStream {
         || (stalledFrame != null
             && (stalledFrame.acknowledgedZones != 0
                 || window.getEndSequence() > endSequenceAtTick));
+  }
+
+  /** Returns true if the logs that catch up must wait for an acknowledgement. */
+  boolean isCatchUpLimited() {
+    return catchUpLimiter.isExhausted(window.getStartSequence(), cluster.getLoop().getNanoTime());
+  }
+
+  /** Records that a log that catches up has just added {@code byteCount} bytes to frames. */
+  void recordCatchUp(int byteCount) {
+    catchUpLimiter.recordSend(builder.getEndSequence(), byteCount);
   }
 
   /**
@@ -402,6 +414,7 @@ final class AppendStream {
     if (isSample && route.getTrafficClass() == TrafficClass.APPEND) {
       DelayEstimator delays = context.delays();
       delays.recordRoundTrip(lastRoundTripNanos, receivedNanos);
+      context.catchUpWindow().recordCommit(lastRoundTripNanos, receivedNanos);
       // After a move, the few remaining frames would hide what caused it.
       if (!isLeaving) {
         long firstAckNanos = frame.firstAckNanos - frame.sentNanos;

@@ -138,6 +138,11 @@ final class FrameBuilder {
     return openFrame == null ? 0 : openFrame.getCapacityBytes();
   }
 
+  /** Returns the sequence after the last frame that has a record. */
+  synchronized long getEndSequence() {
+    return nextSequence;
+  }
+
   /** Removes the unsent frames, and returns the first of their list. Allocates nothing. */
   synchronized @Nullable Frame takeFrames() {
     Frame first = firstFrame;

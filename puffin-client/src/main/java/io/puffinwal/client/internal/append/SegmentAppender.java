@@ -295,6 +295,11 @@ public final class SegmentAppender
     }
   }
 
+  @Override
+  public boolean isCatchingUp() {
+    return !isClosed && queue.isCatchingUp();
+  }
+
   /** Runs for almost every record of an overload, so it reads no object of the segment. */
   @Override
   public int sendRecords() {
@@ -331,8 +336,8 @@ public final class SegmentAppender
       changeStream(trafficClass);
       return 0;
     }
-    return queue.sendBacklog(
-        stream.getBuilder(), maxEnd, /* permitsDirect= */ !isBulk && maxEnd == Long.MAX_VALUE);
+    boolean permitsDirect = !isBulk && maxEnd == Long.MAX_VALUE && !queue.isInCatchUpPeriod();
+    return queue.sendBacklog(stream.getBuilder(), maxEnd, permitsDirect);
   }
 
   /** Waits until nothing is in flight, because two connections would reorder the records. */
