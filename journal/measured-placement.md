@@ -1,6 +1,6 @@
 # Placement by measured latency
 
-Topic: capacity. Date: 2027-01-10. Result: Writers leave a saturated voter at any loop utilization. KI-470, KI-471 and KI-494 are fixed, KI-380 lasts 4 s instead of 60, and KI-335 is unchanged. A zone without spare capacity is now overloaded briefly (KI-540).
+Topic: capacity. Date: 2027-01-10. Result: Writers leave a saturated voter at any loop utilization. KI-470, KI-471 and KI-494 are fixed, KI-380 lasts 4 s instead of 60, and KI-335 is unchanged. Its regressions, KI-540 and KI-541, [were fixed later](placement-limits.md).
 
 ## Problem
 

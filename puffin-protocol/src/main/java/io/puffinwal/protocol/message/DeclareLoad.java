@@ -12,8 +12,8 @@ import java.util.List;
  *     stalled
  * @param unreachableNodeIds voters of the writer's open segments to which its connection has
  *     failed, for health checks. They expire unless repeated every second
- * @param isDelayed whether the writer's commits show a delay of this node. It is false below
- *     feature level 7
+ * @param isDelayed whether the writer's commits show a delay of this node. With a load of 0, it is
+ *     leaving for that delay. It is false below feature level 7
  */
 public record DeclareLoad(
     @Field(1) int kibPerSecond,

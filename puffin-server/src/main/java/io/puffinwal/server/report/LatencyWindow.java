@@ -59,6 +59,12 @@ final class LatencyWindow {
     return latencies.length < sampleCount ? 0 : latencies[latencies.length - sampleCount];
   }
 
+  /** Returns the mean of the long window, in which a sample counts up to {@code maxNanos}. */
+  long computeMeanNanos(long maxNanos) {
+    return newestFirst.stream().mapToLong(sample -> Math.min(maxNanos, sample.latencyNanos())).sum()
+        / ((long) LONG_WINDOW_FACTOR * shortWindowSize);
+  }
+
   private long[] sortNewest(int sampleCount) {
     return newestFirst.stream()
         .limit(sampleCount)

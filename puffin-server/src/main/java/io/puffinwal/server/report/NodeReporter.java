@@ -144,7 +144,7 @@ public final class NodeReporter {
 
   /** Returns the queue delay for writers, which is 0 below the feature level of its fields. */
   public QueueDelay getQueueDelay() {
-    return hasFieldsOfLevel6() ? signal.getQueueDelay() : new QueueDelay(0, 0);
+    return hasFieldsOfLevel6() ? signal.getQueueDelay() : new QueueDelay(0, 0, 0, 0);
   }
 
   private boolean hasFieldsOfLevel6() {

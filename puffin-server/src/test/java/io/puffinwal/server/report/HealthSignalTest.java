@@ -61,19 +61,36 @@ class HealthSignalTest {
   }
 
   @Test
+  void meanQueueDelayGrowsWithTheRateOfPausesAndKeepsItsPeak() {
+    for (int index = 0; index < 14; index++) {
+      addIdleIntervals(1);
+      signal.recordQueueDelay(30_000_000);
+      addIdleIntervals(1);
+    }
+    assertThat(signal.getQueueDelay().meanMicros()).isEqualTo(15_000);
+
+    addIdleIntervals(28);
+    signal.recordQueueDelay(5_000_000_000L);
+    addIdleIntervals(1);
+
+    assertThat(signal.getQueueDelay().meanMicros()).isEqualTo(50_000 / 28);
+    assertThat(signal.getQueueDelay().peakMeanMicros()).isEqualTo(15_000);
+  }
+
+  @Test
   void reportsAQueueDelayInAQuarterOfTheIntervalsAndKeepsItsPeak() {
     for (int index = 0; index < 7; index++) {
-      assertThat(signal.getQueueDelay()).isEqualTo(new QueueDelay(0, index < 3 ? 0 : 30));
+      assertQueueDelay(0, index < 3 ? 0 : 30);
       addIdleIntervals(3);
       signal.recordQueueDelay(30_000);
       addIdleIntervals(1);
     }
-    assertThat(signal.getQueueDelay()).isEqualTo(new QueueDelay(30, 30));
+    assertQueueDelay(30, 30);
 
     addIdleIntervals(150);
-    assertThat(signal.getQueueDelay()).isEqualTo(new QueueDelay(0, 30));
+    assertQueueDelay(0, 30);
     addIdleIntervals(150);
-    assertThat(signal.getQueueDelay()).isEqualTo(new QueueDelay(0, 0));
+    assertQueueDelay(0, 0);
   }
 
   private void finishInterval(StoreStatistics end) {
@@ -89,6 +106,12 @@ class HealthSignalTest {
     for (int index = 1; index <= intervalCount; index++) {
       finishInterval(new StoreStatistics(0, 0, 0, 0, 0, 0, 0, 100L * index, 0, 0, false));
     }
+  }
+
+  private void assertQueueDelay(long currentMicros, long peakMicros) {
+    QueueDelay delay = signal.getQueueDelay();
+    assertThat(delay.currentMicros()).isEqualTo(currentMicros);
+    assertThat(delay.peakMicros()).isEqualTo(peakMicros);
   }
 
   private void addIdleIntervals(int intervalCount) {

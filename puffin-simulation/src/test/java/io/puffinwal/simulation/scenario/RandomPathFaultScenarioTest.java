@@ -29,9 +29,7 @@ class RandomPathFaultScenarioTest extends SaturatedVoterScenario {
   /** Three nodes can carry a zone's load, and two cannot. */
   private static final double MAX_WRITERS_PER_NODE = 4.8;
 
-  /** After three moves, the budget lasts for 10 s at a delay of 25 ms. The backlog then drains. */
-  private static final int MAX_RECOVERY_MILLIS = 18_000;
-
+  private static final int MAX_RECOVERY_MILLIS = 8000;
   private static final int MAX_MEDIAN_MILLIS = 15;
 
   private enum Fault {
@@ -42,8 +40,6 @@ class RandomPathFaultScenarioTest extends SaturatedVoterScenario {
     SINGLE_PAUSE
   }
 
-  private final List<Fault> faultKinds = new ArrayList<>(List.of(Fault.values()));
-
   @RepeatedTest(3)
   void writersReachAGoodPathWithFewMovesAndStay() {
     RandomSource random = scheduler.getRandom().split();
@@ -51,8 +47,6 @@ class RandomPathFaultScenarioTest extends SaturatedVoterScenario {
     cluster.listNodes().forEach(node -> limitIngress(node, MAX_WRITERS_PER_NODE));
     setLoopUtilization(90);
     if (random.drawChance(0.5)) {
-      // KI-541 has its own test.
-      faultKinds.remove(Fault.STARVATION);
       cluster.listNodes().forEach(node -> startPauses(node, 2000, new AtomicBoolean(true)));
     }
     for (int round = 0; round < MAX_ROUND_COUNT && areAllNodesUsable(); round++) {
@@ -71,7 +65,7 @@ class RandomPathFaultScenarioTest extends SaturatedVoterScenario {
     for (int zoneIndex : List.of(ZONE_B, ZONE_C)) {
       runMillis(random.drawChance(0.5) ? 0 : random.nextInt(2000));
       SimulatedNode node = findBusiestNode(zoneIndex);
-      Fault fault = random.pickElement(faultKinds);
+      Fault fault = random.pickElement(List.of(Fault.values()));
       healTasks.add(startFault(fault, node, random));
       faults.add(node.getId() + "=" + fault);
     }

@@ -362,7 +362,10 @@ public final class AffinityPlacement implements Placement, Watcher {
       pauseBudget.recordDelay(zoneIndex, queueDelayNanos, isUrgent);
       hasPauses |= queueDelayNanos > 0;
       long delayNanos = isWorking ? voter.path().delayNanos() : 0;
-      if (delayNanos > 0 && !delays.hasFreshSample(voter.nodeId())) {
+      // A saturated voter alternates between late and silent, so its silence must not reduce the
+      // sum.
+      boolean isStalling = !isWorking && isUrgent;
+      if (isStalling || (delayNanos > 0 && !delays.hasFreshSample(voter.nodeId()))) {
         continue;
       }
       pathBudget.recordDelay(zoneIndex, delayNanos, isUrgent);
@@ -535,7 +538,11 @@ public final class AffinityPlacement implements Placement, Watcher {
     preferredPartition = destination.partition();
     lastMoveTick = cluster.getTick();
     nextPollPercent = SpaceLimits.LOW_SPACE_PERCENT;
-    declareLoad();
+    declareLoad(
+        voters.stream()
+            .filter(voter -> voter.state() == State.DELAYED && !nodeIds.contains(voter.nodeId()))
+            .map(VoterStatus::nodeId)
+            .toList());
   }
 
   private long drawTick(Backoff backoff) {
@@ -556,8 +563,16 @@ public final class AffinityPlacement implements Placement, Watcher {
         : 0;
   }
 
-  /** Declares the load to the nodes in use and the reserved ones; withdraws it elsewhere. */
   private void declareLoad() {
+    declareLoad(List.of());
+  }
+
+  /**
+   * Declares the load to the nodes in use and the reserved ones; withdraws it elsewhere.
+   *
+   * @param leftNodeIds the nodes that the writer has just left for a delay
+   */
+  private void declareLoad(List<String> leftNodeIds) {
     Set<String> nodeIds = new LinkedHashSet<>(declaredNodeIds);
     declaredNodeIds.clear();
     cluster.getHomeNodes().setAppendNodes(listTargets(preferredPartition));
@@ -571,7 +586,7 @@ public final class AffinityPlacement implements Placement, Watcher {
       cluster
           .getChannel(nodeId, TrafficClass.CONTROL)
           .request(
-              createDeclaration(nodeId),
+              createDeclaration(nodeId, leftNodeIds.contains(nodeId)),
               DECLARATION_TIMEOUT,
               response -> handleDeclarationResponse(nodeId, response));
     }
@@ -591,15 +606,23 @@ public final class AffinityPlacement implements Placement, Watcher {
   }
 
   private DeclareLoad createDeclaration(String nodeId) {
+    return createDeclaration(nodeId, /* isLeftForDelay= */ false);
+  }
+
+  private DeclareLoad createDeclaration(String nodeId, boolean isLeftForDelay) {
     return new DeclareLoad(
         declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0,
         declaredPartition,
         List.of(),
-        delayedNodeIds.contains(nodeId));
+        (isLeftForDelay && reportsDelays()) || delayedNodeIds.contains(nodeId));
+  }
+
+  private boolean reportsDelays() {
+    return cluster.getState().featureLevel() >= Release.RELEASE_041_FEATURE_LEVEL;
   }
 
   private List<String> listDelayedNodes() {
-    if (cluster.getState().featureLevel() < Release.RELEASE_041_FEATURE_LEVEL) {
+    if (!reportsDelays()) {
       return List.of();
     }
     return listVoters().stream()

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * of moves that do not help, but never forbids one. Not thread-safe.
  */
 final class DelayBudget {
-  /** Such a delay is urgent in any situation, and a greater one counts no more. */
+  /** Such a delay is urgent in any situation. */
   static final long SEVERE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
 
   /** One tick of an urgent delay exhausts the initial budget. Another delay of 25 ms takes 5 s. */
@@ -19,11 +19,16 @@ final class DelayBudget {
 
   private static final long INITIAL_BUDGET = URGENT_WEIGHT * PathDelay.MIN_NANOS;
 
-  /** The budget grows eightfold with each recent move. */
-  private static final int BUDGET_SHIFT_PER_MOVE = 3;
+  /**
+   * The budget's multiple by the count of recent moves. At the last one, an urgent delay of 25 ms
+   * takes 5 s.
+   */
+  private static final int[] BUDGET_FACTORS = {1, 8, 64, 128, 256};
 
-  /** A severe delay then takes 8 s. */
-  private static final int MAX_RECENT_MOVE_COUNT = 4;
+  /** A greater urgent delay counts no more, so that each move lengthens the least interval. */
+  private static final long MAX_URGENT_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final int MAX_RECENT_MOVE_COUNT = BUDGET_FACTORS.length - 1;
 
   /** The count of recent moves falls by one after this many ticks without a delay. */
   private static final int MOVE_DECAY_TICKS = 15 * AffinityPlacement.TICKS_PER_SECOND;
@@ -41,11 +46,12 @@ final class DelayBudget {
    */
   void recordDelay(int zoneIndex, long delayNanos, boolean isUrgent) {
     long sum = sumByZoneIndex[zoneIndex];
-    int weight = isUrgent || delayNanos >= SEVERE_DELAY_NANOS ? URGENT_WEIGHT : 1;
+    long charge =
+        isUrgent || delayNanos >= SEVERE_DELAY_NANOS
+            ? URGENT_WEIGHT * Math.min(delayNanos, MAX_URGENT_DELAY_NANOS)
+            : delayNanos;
     sumByZoneIndex[zoneIndex] =
-        delayNanos == 0
-            ? sum - sum / SUM_DECAY_DIVISOR
-            : Math.min(getBudget(), sum + weight * Math.min(delayNanos, SEVERE_DELAY_NANOS));
+        delayNanos == 0 ? sum - sum / SUM_DECAY_DIVISOR : Math.min(getBudget(), sum + charge);
   }
 
   /** Call it once per tick, with {@code isDelayed} true if any working voter has a delay. */
@@ -81,6 +87,6 @@ final class DelayBudget {
   }
 
   private long getBudget() {
-    return INITIAL_BUDGET << (BUDGET_SHIFT_PER_MOVE * getRecentMoveCount());
+    return INITIAL_BUDGET * BUDGET_FACTORS[getRecentMoveCount()];
   }
 }

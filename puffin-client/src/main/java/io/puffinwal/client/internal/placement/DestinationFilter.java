@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which polled nodes may replace the voter of their zone. It compares measurements, and
- * estimates no capacity: a node that has not been measured counts as fast until it is probed.
+ * Decides which polled nodes may replace the voter of their zone. It compares measurements: a node
+ * that has not been measured counts as fast until it is probed.
  */
 final class DestinationFilter {
   /** Why a writer looks for another partition. */
@@ -45,6 +45,8 @@ final class DestinationFilter {
     PAUSES,
     LOAD_SHARE,
     CONGESTION,
+    LOOP_LIMIT,
+    LOST_WRITERS,
     SPACE,
     /** The node is usable, but votes in no partition whose other voters are. */
     NO_PARTITION
@@ -141,6 +143,12 @@ final class DestinationFilter {
     if (exceedsAdmissionLimit(load, voter)) {
       return Obstacle.CONGESTION;
     }
+    if (exceedsLoopLimit(load, voter)) {
+      return Obstacle.LOOP_LIMIT;
+    }
+    if (purpose == Purpose.BALANCING && load.hasLostWriters() && !origin.isOverloaded()) {
+      return Obstacle.LOST_WRITERS;
+    }
     if (isSlower(latencyNanos, voter)) {
       return Obstacle.SLOWER;
     }
@@ -174,7 +182,33 @@ final class DestinationFilter {
     long minGainNanos = Math.max(PathDelay.MIN_NANOS, (SLOWNESS_FACTOR - 1) * latencyNanos);
     return (path.delayNanos() > 0 && gainNanos >= minGainNanos)
         || PAUSE_FACTOR * TimeUnit.MICROSECONDS.toNanos(load.peakQueueDelayMicros())
-            < voter.queueDelayNanos();
+            < voter.queueDelayNanos()
+        || pausesLessOften(load, voter);
+  }
+
+  /** A node that pauses only under load has a low mean if its writers have left in time. */
+  private boolean pausesLessOften(NodeLoad load, VoterStatus voter) {
+    NodeLoad source = loadByNodeId.get(voter.nodeId());
+    return source != null
+        && voter.queueDelayNanos() > 0
+        && !load.wasLeftForDelay()
+        && isMuchGreater(source.meanQueueDelayMicros(), load.peakMeanQueueDelayMicros());
+  }
+
+  /** Unlike an admission limit, this one is never outdated, so no writer needs to test it. */
+  private boolean exceedsLoopLimit(NodeLoad load, VoterStatus voter) {
+    return load.loopLimitKibPerSecond() > 0
+        && load.otherKibPerSecond() >= load.loopLimitKibPerSecond()
+        && voter.state() != State.FAILED
+        && origin.hasQuorum()
+        && !isSevere(voter)
+        && !evensOutLoad(load, voter);
+  }
+
+  private boolean evensOutLoad(NodeLoad load, VoterStatus voter) {
+    NodeLoad source = loadByNodeId.get(voter.nodeId());
+    return source == null
+        || load.otherKibPerSecond() + ownKibPerSecond < source.otherKibPerSecond();
   }
 
   /**
@@ -183,9 +217,8 @@ final class DestinationFilter {
    * measured.
    */
   private boolean exceedsAdmissionLimit(NodeLoad load, VoterStatus voter) {
-    NodeLoad source = loadByNodeId.get(voter.nodeId());
     long kibPerSecond = load.otherKibPerSecond() + ownKibPerSecond;
-    boolean evensOutLoad = source == null || kibPerSecond < source.otherKibPerSecond();
+    boolean evensOutLoad = evensOutLoad(load, voter);
     boolean isWaived =
         purpose == Purpose.LAST_RESORT
             ? evensOutLoad
@@ -207,9 +240,22 @@ final class DestinationFilter {
 
   /** Writers have left a starved node, so by its load it would be the best destination. */
   private boolean isPausing(NodeLoad load, int zoneIndex) {
-    long[] peakNanos =
-        listLoads(zoneIndex).mapToLong(DestinationFilter::getPeakNanos).sorted().toArray();
-    return getPeakNanos(load) > SLOWNESS_FACTOR * peakNanos[(peakNanos.length - 1) / 3];
+    return getPeakNanos(load)
+            > SLOWNESS_FACTOR * findTypicalValue(zoneIndex, DestinationFilter::getPeakNanos)
+        || isMuchGreater(
+            load.peakMeanQueueDelayMicros(),
+            findTypicalValue(zoneIndex, NodeLoad::peakMeanQueueDelayMicros));
+  }
+
+  /** Returns the value that a third of the zone's nodes do not exceed. */
+  private long findTypicalValue(int zoneIndex, ToLongFunction<NodeLoad> getValue) {
+    long[] values = listLoads(zoneIndex).mapToLong(getValue).sorted().toArray();
+    return values[(values.length - 1) / 3];
+  }
+
+  private static boolean isMuchGreater(long delayMicros, long otherMicros) {
+    return delayMicros > SLOWNESS_FACTOR * otherMicros
+        && TimeUnit.MICROSECONDS.toNanos(delayMicros - otherMicros) >= PathDelay.MIN_NANOS;
   }
 
   /** While appends hardly commit, the destination's other writers have to make room. */
@@ -223,13 +269,25 @@ final class DestinationFilter {
   }
 
   /**
-   * Returns a node's share of the load if a third of its zone is unusable, or in a returning zone
-   * if none is.
+   * Returns a node's share of the load if a third of its zone is unusable, or more if they are
+   * known to be slow. In a returning zone, all nodes count.
    */
   private long computeLoadLimit(int zoneIndex, boolean isReturning) {
-    long nodeCount =
-        poll.getNodeIds().stream().filter(nodeId -> isInZone(nodeId, zoneIndex)).count();
-    return totalKibPerSecond / Math.max(1, isReturning ? nodeCount : 2 * nodeCount / 3);
+    List<String> nodeIds =
+        poll.getNodeIds().stream().filter(nodeId -> isInZone(nodeId, zoneIndex)).toList();
+    long fastCount =
+        nodeIds.stream().filter(id -> !isKnownToBeSlow(id, voters.get(zoneIndex))).count();
+    return totalKibPerSecond
+        / Math.max(1, isReturning ? nodeIds.size() : Math.min(fastCount, 2L * nodeIds.size() / 3));
+  }
+
+  private boolean isKnownToBeSlow(String nodeId, VoterStatus voter) {
+    NodeLoad load = loadByNodeId.get(nodeId);
+    return load != null
+        && isReplacedForDelay(voter)
+        && (nodeId.equals(voter.nodeId())
+            || load.hasLostWriters()
+            || !isFaster(load, getLatencyNanos.applyAsLong(nodeId), voter));
   }
 
   private Stream<NodeLoad> listLoads(int zoneIndex) {

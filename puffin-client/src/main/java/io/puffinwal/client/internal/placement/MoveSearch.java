@@ -194,16 +194,18 @@ final class MoveSearch {
   }
 
   /**
-   * A measured voter is preferred to a new one, and a node that only an emergency permits comes
-   * last. The random part spreads simultaneous searches.
+   * A measured voter is preferred to a new one, and a node that has lost its writers or that only
+   * an emergency permits comes last. The random part spreads simultaneous searches.
    */
   private Map<String, Long> drawSurcharges(Map<String, NodeLoad> usableLoads) {
     DestinationFilter filter = createFilter(Purpose.RECOVERY);
     Map<String, Long> surchargeByNodeId = new HashMap<>();
     for (String nodeId : poll.getNodeIds()) {
-      if (usableLoads.containsKey(nodeId) && !isVoter(nodeId)) {
+      NodeLoad load = usableLoads.get(nodeId);
+      if (load != null && !isVoter(nodeId)) {
         long randomPart = cluster.getLoop().getRandom().nextLong(origin.kibPerSecond + 1);
-        long penalty = filter.findObstacle(nodeId) == null ? 0 : NodeLoad.NO_LIMIT;
+        boolean isSuspect = filter.findObstacle(nodeId) != null || load.hasLostWriters();
+        long penalty = isSuspect ? NodeLoad.NO_LIMIT : 0;
         surchargeByNodeId.put(nodeId, origin.kibPerSecond + randomPart + penalty);
       }
     }
