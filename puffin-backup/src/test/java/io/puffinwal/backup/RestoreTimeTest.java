@@ -323,6 +323,21 @@ class RestoreTimeTest extends ShardFixture {
     assertThat(findCursor(58_000, "new")).isOne();
   }
 
+  /** The cluster loses the records 2 and 3 before their upload, and appends replacements. */
+  @Test
+  void consumerDoesNotSkipTheReplacementsOfRecordsThatWereNeverUploaded() throws Exception {
+    consumers = List.of(createConsumer(1, "feed", false));
+    cursorsByName.put("feed", 4L);
+    uploadAt(10_000, createChange(Kind.CREATED, 1, 0, 0, 5000), createPage(1, 0, 6000, 6000));
+    cursorsByName.put("feed", 2L);
+    uploadAt(20_000, createPage(2, 2, 15_000, 15_000, 15_000));
+    uploadAt(30_000);
+    uploadAt(40_000);
+
+    assertThat(describeLog(38_000)).isEqualTo("[0,5)");
+    assertThat(findCursor(38_000, "feed")).isEqualTo(2);
+  }
+
   /** A search of every path through the overlapping registrations would not end. */
   @Test
   void consumerWithoutASampleStartsAtWhatALongChainOfEarlierOnesHeld() throws Exception {
