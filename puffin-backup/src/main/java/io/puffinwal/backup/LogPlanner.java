@@ -190,7 +190,7 @@ final class LogPlanner {
       throws IOException {
     long cursor = requireNonNull(version.cursors().get(consumer.id()));
     return view.listDeletions(name, cursor - 1, lastUploadNumber).stream()
-        .noneMatch(deletion -> deletion.truncationPoint() == cursor);
+        .noneMatch(deletion -> version.hasCursorOfDeletion(consumer.id(), deletion));
   }
 
   /** Restores a log that was created later as deleted at sequence 0, which fences its tokens. */

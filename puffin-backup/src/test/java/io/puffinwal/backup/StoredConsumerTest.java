@@ -98,7 +98,7 @@ class StoredConsumerTest extends ShardFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,false,false", "2,false,true", "2,true,true"})
+  @CsvSource({"1,false,false", "1,true,false", "2,false,true", "2,true,true"})
   void infersInternalLogsOnlyFromACursorThatNoDeletionHasSet(
       long cursor, boolean expiresHistory, boolean expectsInternalLogs) throws Exception {
     assertThat(restoreAfterDeletion(cursor, expiresHistory).includesInternalLogs())
@@ -106,24 +106,52 @@ class StoredConsumerTest extends ShardFixture {
   }
 
   @Test
+  void infersNoInternalLogsAfterASecondDeletionAndRepeatedExpiries() throws Exception {
+    restoreAfterDeletion(1, /* expiresHistory= */ false);
+    long timeMillis = getTimestampMillis(UPLOAD_COUNT - 1);
+    uploader.uploadEvents(
+        List.of(
+            new LogChange(LogChange.Kind.DELETED, SNAPSHOT_LOG_NAME, 2, 0, 2, 2, timeMillis),
+            new LogChange(LogChange.Kind.CREATED, SNAPSHOT_LOG_NAME, 3, 0, 2, 2, timeMillis)));
+
+    for (int start = UPLOAD_COUNT; start < 4 * UPLOAD_COUNT; start += UPLOAD_COUNT) {
+      int lastSequence = start + UPLOAD_COUNT - 1;
+      uploadRecords(uploader, start, lastSequence + 1);
+      compactShard(new Compactor.Expiry(getTimestampMillis(lastSequence - 1), 0));
+
+      assertThat(verifyShard().expiryTime()).isAfter(Instant.ofEpochMilli(timeMillis));
+      assertThat(verifyShard().problems()).isEmpty();
+      assertThat(planRestore(lastSequence).listConsumers().getFirst().includesInternalLogs())
+          .isFalse();
+    }
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "KI-422: retention removes the deletion that has set the cursor",
+      value = "KI-422: the retention of release 0.4.0 has removed the deletion that set the cursor",
       withExceptions = AssertionError.class)
-  void infersNoInternalLogsFromTheCursorOfAnExpiredDeletion() throws Exception {
-    assertThat(restoreAfterDeletion(1, /* expiresHistory= */ true).includesInternalLogs())
+  void infersNoInternalLogsFromTheCursorOfADeletionThatRelease040HasExpired() throws Exception {
+    List<LogVersion> versions = List.of(new LogVersion(0, 2000, false, 2, 0, 0, 1, Map.of(7L, 1L)));
+
+    assertThat(restoreVersions(versions, /* expiresHistory= */ true).includesInternalLogs())
         .isFalse();
   }
 
   /** Release 0.4.0 stored no flag, and gave every consumer of the prefix a cursor at a deletion. */
   private SourceConsumer restoreAfterDeletion(long cursor, boolean expiresHistory)
       throws Exception {
-    registrations = List.of(new ConsumerDescription(7, "feed", "", "", false));
-    var hasher = new UploadHasher();
-    List<LogVersion> versions =
+    return restoreVersions(
         List.of(
             new LogVersion(0, 0, false, 1, 0, 0, 0, Map.of()),
             new LogVersion(0, 1000, true, 1, 0, 0, 1, Map.of(7L, 1L)),
-            new LogVersion(0, 2000, false, 2, 0, 0, 1, Map.of(7L, cursor)));
+            new LogVersion(0, 2000, false, 2, 0, 0, 1, Map.of(7L, cursor))),
+        expiresHistory);
+  }
+
+  private SourceConsumer restoreVersions(List<LogVersion> versions, boolean expiresHistory)
+      throws Exception {
+    registrations = List.of(new ConsumerDescription(7, "feed", "", "", false));
+    var hasher = new UploadHasher();
     versions.forEach(version -> hasher.addVersion(SNAPSHOT_LOG_NAME, version));
     try (var writer = new RunWriter(shard, new RunId(0, 0), Integer.MAX_VALUE, 0)) {
       for (LogRecord record : createRecords(0, 2)) {

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one run from consecutive ones, with the records of each log together. Not thread-safe. */
 final class RunMerger {
@@ -103,14 +105,20 @@ final class RunMerger {
         List<LogVersion> versions = listVersions(log.getKey());
         long startSequence = 0;
         if (id.isBase()) {
-          long deletedSequence = findDeletedSequence(versions, uploads.getLast().watermarkMillis());
+          LogVersion deletion = findLastDeletion(versions, uploads.getLast().watermarkMillis());
           versions = removeExpiredVersions(versions, uploads.getLast().watermarkMillis());
           LogVersion version = versions.getFirst();
           long neededSequence =
               mayPostponeTruncation(log.getKey(), version, uploads.getLast().watermarkMillis())
                   ? 0
                   : findNeededSequence(log.getKey(), version, uploads.getLast().consumers());
-          startSequence = Math.max(deletedSequence, neededSequence);
+          startSequence =
+              Math.max(deletion == null ? 0 : deletion.truncationPoint(), neededSequence);
+          if (deletion != null
+              && hasInheritedCursor(
+                  log.getKey(), version, deletion, uploads.getLast().consumers())) {
+            versions = Stream.concat(Stream.of(deletion), versions.stream()).toList();
+          }
         }
         for (RunScanner input : inputs) {
           copyRecords(input, log.getKey(), startSequence, writer);
@@ -140,15 +148,27 @@ final class RunMerger {
   }
 
   /**
-   * Returns the end of the log's last deletion up to {@code timeMillis}. Its records must expire
-   * with it, because only that version shows where the timestamps may descend.
+   * Returns the log's last deletion up to {@code timeMillis}, or null. Its records must expire with
+   * it, because only that version shows where the timestamps may descend.
    */
-  private static long findDeletedSequence(List<LogVersion> versions, long timeMillis) {
-    return versions.stream()
+  private static @Nullable LogVersion findLastDeletion(List<LogVersion> versions, long timeMillis) {
+    return versions.reversed().stream()
         .filter(version -> version.isDeleted() && version.timeMillis() <= timeMillis)
-        .mapToLong(LogVersion::truncationPoint)
-        .max()
-        .orElse(0);
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns true if {@code version} has inherited from {@code deletion} the cursor of a consumer
+   * without the flag for internal logs, which only release 0.4.0 stored. Without {@code deletion},
+   * a restore would infer that flag from the cursor.
+   */
+  private static boolean hasInheritedCursor(
+      String logName, LogVersion version, LogVersion deletion, List<StoredConsumer> consumers) {
+    return !version.isDeleted()
+        && consumers.stream()
+            .filter(consumer -> !consumer.holdsLog(logName))
+            .anyMatch(consumer -> version.hasCursorOfDeletion(consumer.id(), deletion));
   }
 
   /**

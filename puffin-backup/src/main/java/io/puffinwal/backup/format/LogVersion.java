@@ -35,6 +35,17 @@ public record LogVersion(
         && cursors.equals(other.cursors);
   }
 
+  /**
+   * Returns true if the cursor of {@code consumerId} is the end of {@code deletion}, or has not
+   * passed that end although the log's truncation point has reached it.
+   */
+  public boolean hasCursorOfDeletion(long consumerId, LogVersion deletion) {
+    Long cursor = cursors.get(consumerId);
+    return cursor != null
+        && cursor <= deletion.truncationPoint
+        && deletion.truncationPoint <= Math.max(cursor, truncationPoint);
+  }
+
   static LogVersion decode(Decoder input) {
     return new LogVersion(
         input.readLong(),
