@@ -1,19 +1,12 @@
 package io.puffinwal.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import io.puffinwal.ownership.internal.group.SnapshotLogNames;
+import io.puffinwal.ownership.internal.group.SnapshotLogNames.Abbreviation;
 
-import java.util.UUID;
-import java.util.regex.Pattern;
-
-/**
- * Relates an owner group's snapshot logs to its logs. The snapshots of LOG are in {@code
- * _snapshots/GROUP/LOG}, or under the UUID of LOG if that name would be too long.
- */
+/** Relates an owner group's snapshot logs to its logs. See {@link SnapshotLogNames}. */
 final class LogSelection {
-  static final String SNAPSHOT_ROOT = "_snapshots/";
+  static final String SNAPSHOT_ROOT = SnapshotLogNames.ROOT_PREFIX;
   private static final String GROUP_ROOT = "_groups/";
-  private static final Pattern DIGEST =
-      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
   private LogSelection() {}
 
@@ -34,16 +27,17 @@ final class LogSelection {
 
   /** Returns true unless the snapshots in {@code snapshotLog} are of a log outside the prefix. */
   static boolean mayServePrefix(String snapshotLog, String logPrefix) {
-    String subject = getSubject(snapshotLog);
-    return subject.startsWith(logPrefix) || DIGEST.matcher(subject).matches();
+    if (getSubject(snapshotLog).startsWith(logPrefix)) {
+      return true;
+    }
+    Abbreviation abbreviation = SnapshotLogNames.parseAbbreviation(snapshotLog);
+    return abbreviation != null && logPrefix.startsWith(abbreviation.logPrefix());
   }
 
-  /** Returns the name, or the digest, of the log whose snapshots {@code snapshotLog} holds. */
+  /**
+   * Returns the name, or its abbreviation, of the log whose snapshots {@code snapshotLog} holds.
+   */
   static String getSubject(String snapshotLog) {
     return snapshotLog.substring(snapshotLog.indexOf('/', SNAPSHOT_ROOT.length()) + 1);
-  }
-
-  static String computeDigest(String logName) {
-    return UUID.nameUUIDFromBytes(logName.getBytes(UTF_8)).toString();
   }
 }

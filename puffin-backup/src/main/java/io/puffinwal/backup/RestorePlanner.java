@@ -11,6 +11,8 @@ import io.puffinwal.backup.read.PartChecker;
 import io.puffinwal.backup.read.ShardReader;
 import io.puffinwal.backup.read.ShardView;
 import io.puffinwal.backup.store.ObjectStore;
+import io.puffinwal.ownership.internal.group.SnapshotLogNames;
+import io.puffinwal.ownership.internal.group.SnapshotLogNames.Abbreviation;
 import io.puffinwal.restore.SourceConsumer;
 import io.puffinwal.restore.SourceLog;
 import java.io.IOException;
@@ -90,7 +92,7 @@ final class RestorePlanner {
     // Retention may have advanced meanwhile.
     checkTime(TimeRange.readRange(shards), timeMillis);
     Set<String> digests =
-        logs.stream().map(log -> LogSelection.computeDigest(log.log().name())).collect(toSet());
+        logs.stream().map(log -> SnapshotLogNames.computeDigest(log.log().name())).collect(toSet());
     logs.removeIf(planned -> planner.isForeignSnapshotLog(planned.log().name(), digests));
     Map<String, SourceConsumer> consumersByName = new TreeMap<>();
     planner.consumers.forEach(
@@ -234,9 +236,10 @@ final class RestorePlanner {
   }
 
   private boolean isForeignSnapshotLog(String name, Set<String> digests) {
+    Abbreviation abbreviation = SnapshotLogNames.parseAbbreviation(name);
     return !name.startsWith(logPrefix)
         && !LogSelection.getSubject(name).startsWith(logPrefix)
-        && !digests.contains(LogSelection.getSubject(name));
+        && (abbreviation == null || !digests.contains(abbreviation.digest()));
   }
 
   private static SourceConsumer describeConsumer(StoredConsumer consumer, List<PlannedLog> logs) {

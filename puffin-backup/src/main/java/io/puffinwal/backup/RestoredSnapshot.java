@@ -9,15 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The snapshot that an owner group will load from a restored snapshot log.
  *
- * @param subject the name or the digest of the log that it belongs to
+ * @param snapshotLogName the log that holds it
  * @param endSequence its end in that log, or 0 if the snapshot log has no complete snapshot
  * @param hasSuccessor whether the restore omits later records of the snapshot log
  */
-record RestoredSnapshot(String subject, long endSequence, boolean hasSuccessor) {
+record RestoredSnapshot(String snapshotLogName, long endSequence, boolean hasSuccessor) {
   /** Returns null if {@code snapshotLog} ends with a record that no group has written. */
   static @Nullable RestoredSnapshot readSnapshot(
       ShardView view, SourceLog snapshotLog, boolean hasSuccessor) throws IOException {
-    String subject = LogSelection.getSubject(snapshotLog.name());
     long sequence = snapshotLog.endSequence() - 1;
     while (sequence >= snapshotLog.truncationPoint()) {
       byte[] payload = view.readRecord(snapshotLog.name(), sequence).record().payload();
@@ -28,11 +27,19 @@ record RestoredSnapshot(String subject, long endSequence, boolean hasSuccessor) 
         return null;
       }
       if (chunk.isLast()) {
-        return new RestoredSnapshot(subject, chunk.tag(), hasSuccessor);
+        return new RestoredSnapshot(snapshotLog.name(), chunk.tag(), hasSuccessor);
       }
       sequence -= chunk.index() + 1;
     }
-    return new RestoredSnapshot(subject, 0, hasSuccessor);
+    return new RestoredSnapshot(snapshotLog.name(), 0, hasSuccessor);
+  }
+
+  /** Returns what a group loads if {@code other} is under another name of the same snapshot log. */
+  RestoredSnapshot mergeSnapshot(RestoredSnapshot other) {
+    return new RestoredSnapshot(
+        snapshotLogName,
+        Math.max(endSequence, other.endSequence),
+        hasSuccessor || other.hasSuccessor);
   }
 
   /**

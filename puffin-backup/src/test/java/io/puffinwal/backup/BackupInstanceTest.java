@@ -16,6 +16,9 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.RequestRefusedException;
+import io.puffinwal.ownership.Snapshot;
+import io.puffinwal.ownership.SnapshotStore;
+import io.puffinwal.ownership.internal.group.SnapshotLogNames;
 import io.puffinwal.restore.SourceLog;
 import io.puffinwal.testkit.TestCluster;
 import java.io.IOException;
@@ -279,11 +282,37 @@ class BackupInstanceTest {
   }
 
   @Test
+  void storeHasOnlyTheSnapshotsOfItsOwnLogsWithLongNames() throws Exception {
+    String ownLog = "ledger/" + "x".repeat(245);
+    String foreignLog = "other/" + "x".repeat(245);
+    SnapshotStore snapshots = SnapshotStore.createDefault(client, "g");
+    for (String logName : List.of(ownLog, foreignLog)) {
+      appendRecords(logName, 1);
+      snapshots.saveSnapshot(logName, new Snapshot(1, new byte[1])).join();
+    }
+    startInstance("ledger/", null);
+    String ownSnapshotLog = new SnapshotLogNames("g").getSnapshotLog(ownLog);
+    List<String> expectedLogs = List.of(ownSnapshotLog + " [0,1) 1", ownLog + " [0,1) 1");
+
+    waitUntil(() -> describeLogs("").containsAll(expectedLogs));
+
+    assertThat(describeLogs(ownLog)).isEqualTo(expectedLogs);
+    assertThat(client.listLogs("_snapshots/").join())
+        .filteredOn(name -> !name.equals(ownSnapshotLog))
+        .singleElement()
+        .satisfies(
+            name ->
+                assertThatExceptionOfType(BackupException.class)
+                    .isThrownBy(() -> readSequences(name)));
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "KI-401: a digest does not show whether its log has the backup's prefix",
+      value =
+          "KI-401: a name of feature level 6 does not show whether its log has the backup's prefix",
       withExceptions = AssertionError.class)
-  void storeLacksTheSnapshotsOfAnotherPrefixsLogWithALongName() throws Exception {
-    String digestLog = "_snapshots/g/" + LogSelection.computeDigest("other/" + "x".repeat(245));
+  void storeLacksTheLegacySnapshotsOfAnotherPrefixsLogWithALongName() throws Exception {
+    String digestLog = "_snapshots/g/" + SnapshotLogNames.computeDigest("other/" + "x".repeat(245));
     appendRecords(digestLog, 1);
     startInstance("ledger/", null);
     waitForWatermark();
@@ -296,7 +325,7 @@ class BackupInstanceTest {
     appendAndTruncate("ledger/old", 2);
     appendAndTruncate("ledger/gone", 1).deleteLog().join();
     startInstance("ledger/", null);
-    String digestLog = "_snapshots/g/" + LogSelection.computeDigest("ledger/old");
+    String digestLog = "_snapshots/g/" + SnapshotLogNames.computeDigest("ledger/old");
     for (String name :
         List.of("ledger/0", "_snapshots/g/ledger/0", digestLog, "_snapshots/g/other", "other")) {
       appendAndTruncate(name, 3);

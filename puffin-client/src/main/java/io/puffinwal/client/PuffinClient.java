@@ -275,6 +275,14 @@ public interface PuffinClient extends AutoCloseable {
     throw createUnsupportedException("readClusterTime");
   }
 
+  /**
+   * Reads the cluster's feature level as this client knows it, which can lag behind a raise. It is
+   * 0 in an implementation that does not know it, such as a test double.
+   */
+  default CompletableFuture<Integer> readFeatureLevel() {
+    return CompletableFuture.completedFuture(0);
+  }
+
   /** Returns the current values of the client's counters and gauges. */
   ClientMetrics getMetrics();
 

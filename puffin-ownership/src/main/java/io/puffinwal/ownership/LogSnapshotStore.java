@@ -1,32 +1,36 @@
 package io.puffinwal.ownership;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.ownership.SnapshotLog.StoredSnapshot;
-import io.puffinwal.ownership.internal.group.GroupLogNames;
+import io.puffinwal.ownership.internal.group.SnapshotLogNames;
 import io.puffinwal.ownership.internal.io.Message;
 import io.puffinwal.ownership.internal.io.MessageAssembler;
 import io.puffinwal.ownership.internal.io.TaskScope;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** Keeps the snapshots of each log in a {@link SnapshotLog} of its own. Thread-safe. */
 final class LogSnapshotStore implements SnapshotStore {
   static final int PAGE_BYTES = 4 << 20;
 
+  /** This level excludes the members that read only the legacy name of a snapshot log. */
+  private static final int ABBREVIATION_FEATURE_LEVEL = 7;
+
   private final PuffinClient client;
-  private final String prefix;
+  private final SnapshotLogNames names;
   private final Executor executor;
   private final Executor checkExecutor;
   private final LongAdder pageCount = new LongAdder();
@@ -40,7 +44,7 @@ final class LogSnapshotStore implements SnapshotStore {
     this.client = client;
     this.executor = executor;
     this.checkExecutor = checkExecutor;
-    prefix = "_snapshots/" + groupName + "/";
+    names = new SnapshotLogNames(groupName);
   }
 
   @Override
@@ -50,7 +54,67 @@ final class LogSnapshotStore implements SnapshotStore {
 
   /** Like {@link #saveSnapshot}. Returns a future with false if a later snapshot is stored. */
   CompletableFuture<Boolean> trySaveSnapshot(String logName, Snapshot snapshot) {
-    String snapshotLog = getSnapshotLog(logName);
+    if (names.hasValidFullName(logName)) {
+      return saveToLog(names.getSnapshotLog(logName), snapshot);
+    }
+    String legacyLog = names.getLegacySnapshotLog(logName);
+    return client
+        .readFeatureLevel()
+        .thenCompose(
+            featureLevel ->
+                featureLevel < ABBREVIATION_FEATURE_LEVEL
+                    ? saveToLog(legacyLog, snapshot)
+                    : saveAndMigrate(legacyLog, names.getSnapshotLog(logName), snapshot));
+  }
+
+  /** Saves to {@code snapshotLog}, and then removes any records of {@code legacyLog}. */
+  private CompletableFuture<Boolean> saveAndMigrate(
+      String legacyLog, String snapshotLog, Snapshot snapshot) {
+    return hasRecords(legacyLog)
+        .thenCompose(
+            hasRecords ->
+                hasRecords
+                    ? client
+                        .openWriter(legacyLog)
+                        .thenCompose(writer -> replaceLegacySnapshot(writer, snapshotLog, snapshot))
+                    : saveToLog(snapshotLog, snapshot));
+  }
+
+  /**
+   * The open of {@code legacyWriter} has fenced every save that has not yet seen the feature level.
+   * The log is truncated, because a deletion would wait for its consumers.
+   */
+  private CompletableFuture<Boolean> replaceLegacySnapshot(
+      LogWriter legacyWriter, String snapshotLog, Snapshot snapshot) {
+    long endSequence = legacyWriter.getSettledEndSequence();
+    return SnapshotLog.findLatestSnapshot(
+            client.openReader(legacyWriter.getName()), legacyWriter.getStartSequence(), endSequence)
+        .thenCompose(
+            legacy ->
+                legacy.isPresent() && legacy.get().position().endSequence() > snapshot.endSequence()
+                    ? completedFuture(false)
+                    : saveToLog(snapshotLog, snapshot)
+                        .thenCompose(
+                            isStored ->
+                                legacyWriter
+                                    .truncateLog(endSequence)
+                                    .thenApply(truncated -> isStored)))
+        .whenComplete((isStored, failure) -> legacyWriter.close());
+  }
+
+  private CompletableFuture<Boolean> hasRecords(String snapshotLog) {
+    return client
+        .openReader(snapshotLog)
+        .getRange()
+        .thenApply(range -> range.startSequenceInclusive() < range.endSequenceExclusive())
+        .exceptionallyCompose(
+            failure ->
+                TaskScope.unwrapFailure(failure) instanceof LogNotFoundException
+                    ? completedFuture(false)
+                    : failedFuture(failure));
+  }
+
+  private CompletableFuture<Boolean> saveToLog(String snapshotLog, Snapshot snapshot) {
     return client
         .openWriter(snapshotLog)
         .thenCompose(
@@ -62,7 +126,22 @@ final class LogSnapshotStore implements SnapshotStore {
 
   @Override
   public CompletableFuture<Optional<Snapshot>> loadSnapshot(String logName) {
-    LogReader reader = client.openReader(getSnapshotLog(logName));
+    if (names.hasValidFullName(logName)) {
+      return loadFromLog(names.getSnapshotLog(logName));
+    }
+    // A migration truncates the legacy log last, so this order cannot miss both snapshots.
+    return loadFromLog(names.getLegacySnapshotLog(logName))
+        .thenCompose(
+            legacy ->
+                loadFromLog(names.getSnapshotLog(logName))
+                    .thenApply(
+                        current ->
+                            Stream.concat(current.stream(), legacy.stream())
+                                .max(comparingLong(Snapshot::endSequence))));
+  }
+
+  private CompletableFuture<Optional<Snapshot>> loadFromLog(String snapshotLog) {
+    LogReader reader = client.openReader(snapshotLog);
     return reader
         .getRange()
         .thenCompose(
@@ -84,7 +163,7 @@ final class LogSnapshotStore implements SnapshotStore {
               Throwable cause = TaskScope.unwrapFailure(failure);
               if (cause instanceof TruncatedException) {
                 // A later snapshot has replaced the one that was being read.
-                return loadSnapshot(logName);
+                return loadFromLog(snapshotLog);
               }
               return cause instanceof LogNotFoundException
                   ? completedFuture(Optional.empty())
@@ -95,13 +174,6 @@ final class LogSnapshotStore implements SnapshotStore {
   /** Returns the number of pages that loads have read. */
   long getPageCount() {
     return pageCount.sum();
-  }
-
-  /** A name that would be too long is replaced by its digest. */
-  private String getSnapshotLog(String logName) {
-    return (prefix + logName).getBytes(UTF_8).length <= GroupLogNames.MAX_LOG_NAME_BYTES
-        ? prefix + logName
-        : prefix + UUID.nameUUIDFromBytes(logName.getBytes(UTF_8));
   }
 
   private CompletableFuture<Optional<Snapshot>> readChunks(

@@ -1,5 +1,6 @@
 package io.puffinwal.ownership;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,10 +11,13 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.ownership.internal.io.Message;
 import io.puffinwal.ownership.internal.io.MessageAssembler;
 import io.puffinwal.testkit.TestCluster;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -26,6 +30,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LogSnapshotStoreTest {
   private static final int CHUNK_BYTES = 256 << 10;
   private static final String SNAPSHOT_LOG = "_snapshots/group/log";
+  private static final String LONG_NAME = "ledger/" + "x".repeat(245);
+  private static final String LEGACY_SNAPSHOT_LOG =
+      "_snapshots/group/" + UUID.nameUUIDFromBytes(LONG_NAME.getBytes(UTF_8));
 
   @AutoClose private final TestCluster cluster = TestCluster.start();
 
@@ -182,6 +189,46 @@ class LogSnapshotStoreTest {
     store.saveSnapshot(prefix + "2", createSnapshot(2, 10)).join();
 
     assertStored(prefix + "1", first);
+  }
+
+  @Test
+  void migratesTheSnapshotOfALongNameAtFeatureLevel7() {
+    Snapshot legacy = createSnapshot(10, 2 * CHUNK_BYTES);
+    createLevel6Store().saveSnapshot(LONG_NAME, legacy).join();
+    assertThat(client.listLogs("_snapshots/").join()).containsExactly(LEGACY_SNAPSHOT_LOG);
+
+    assertThat(((LogSnapshotStore) store).trySaveSnapshot(LONG_NAME, createSnapshot(5, 10)).join())
+        .isFalse();
+    assertStored(LONG_NAME, legacy);
+
+    Snapshot later = createSnapshot(20, 10);
+    store.saveSnapshot(LONG_NAME, later).join();
+    assertStored(LONG_NAME, later);
+    assertThat(readRecords(LEGACY_SNAPSHOT_LOG)).isEmpty();
+    assertThat(client.listLogs("_snapshots/group/ledger/").join()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10,20", "30,30"})
+  void loadsTheLaterSnapshotAfterASaveWithAStaleFeatureLevel(
+      long staleEndSequence, long expectedEndSequence) {
+    store.saveSnapshot(LONG_NAME, createSnapshot(20, 10)).join();
+
+    createLevel6Store().saveSnapshot(LONG_NAME, createSnapshot(staleEndSequence, 10)).join();
+
+    assertStored(LONG_NAME, createSnapshot(expectedEndSequence, 10));
+  }
+
+  private SnapshotStore createLevel6Store() {
+    Object level6Client =
+        Proxy.newProxyInstance(
+            PuffinClient.class.getClassLoader(),
+            new Class<?>[] {PuffinClient.class},
+            (proxy, method, arguments) ->
+                method.getName().equals("readFeatureLevel")
+                    ? CompletableFuture.completedFuture(6)
+                    : method.invoke(client, arguments));
+    return SnapshotStore.createDefault((PuffinClient) level6Client, "group");
   }
 
   private void assertStored(String logName, Snapshot expected) {

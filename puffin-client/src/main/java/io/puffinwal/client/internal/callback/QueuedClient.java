@@ -178,6 +178,11 @@ public final class QueuedClient implements PuffinClient {
   }
 
   @Override
+  public CompletableFuture<Integer> readFeatureLevel() {
+    return createQueue().wrapFuture(client.readFeatureLevel());
+  }
+
+  @Override
   public ClientMetrics getMetrics() {
     ClientMetrics metrics = client.getMetrics();
     return new ClientMetrics(

@@ -99,6 +99,16 @@ public final class ConsumerService {
                     }));
   }
 
+  public void readFeatureLevel(CompletableFuture<Integer> future) {
+    Scope scope = startOperation("readFeatureLevel", "*", future);
+    cluster.runWhenReady(
+        scope,
+        () -> {
+          scope.end();
+          future.complete(cluster.getState().featureLevel());
+        });
+  }
+
   public void dropConsumer(String name, CompletableFuture<Void> future) {
     Scope scope = startOperation("dropConsumer", "*", future);
     new RegistryChange(cluster, scope, name)

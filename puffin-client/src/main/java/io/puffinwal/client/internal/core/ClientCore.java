@@ -261,6 +261,11 @@ public class ClientCore implements PuffinClient {
   }
 
   @Override
+  public CompletableFuture<Integer> readFeatureLevel() {
+    return submitConsumerCall(ConsumerService::readFeatureLevel);
+  }
+
+  @Override
   public ClientMetrics getMetrics() {
     return new ClientMetrics(
         sumCounter(Counters.Name.COMMITTED_APPENDS),
