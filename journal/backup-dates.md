@@ -39,3 +39,20 @@ The watermark subtracts 1.6 s, but a client whose comparison of clocks was slow 
 | Refuse appends while the client's error exceeds the bound | The right place, but one slow zone would then stop writers. It belongs to the client |
 
 None was built. A restore to a time that precedes the watermark by the clock's excess error is closed under causes, because late records count.
+
+### A second attempt at KI-420
+
+It is still open, because each fix that I found gives up another promise.
+
+**The client cannot find the time.** Suppose that its comparison takes 5 s. A correct clock with a slow request, and a clock that is 5 s behind with a slow response, yield the same readings and the same response. The true times differ by 5 s, so no timestamp is within 1.6 s of both.
+The client must either append with an error beyond the bound, or wait.
+
+| Option | Result |
+|---|---|
+| Date an effect at the latest possible time, in `raiseTimestamp` | Not built. It keeps causes, but dates the records of a correct clock seconds ahead. A cursor sample counts 1.6 s after it was read, so a restore could have a consumer's cursor without its output. That needs one fault instead of two |
+| Confirm the clock only with an interval of at most 2.2 s | Tried as three lines in `ClockQuery.evaluateSamples`. `heldAppendCommitsWhileAZoneIsDownAndAnotherHasAWrongClock` and `oneWrongClockAndAStalledVoterFailNoOpen` fail: one wrong node clock stops writers while a zone is down |
+| The same, only if a slow round trip has widened the interval | Tried. The clock scenarios pass, but it still allows an error of 2.7 s. The bound of 1.6 s needs a round trip below 1.1 s, so a client on a slower path would never commit although it reaches a majority |
+
+**The backup cannot find the writer.** A record does not state its error bound, so the watermark must assume the worst for all writers, which is the first row of the earlier table.
+
+A fix that keeps both promises needs each append to carry its writer's error bound to the backup, so that the watermark waits only while such a writer exists. That changes the formats of appends, records and uploads, and was not built.
