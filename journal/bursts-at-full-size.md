@@ -67,6 +67,7 @@ bench/run-scenario custom --workload workloads/owner-group.yaml --nodes-per-zone
 | The last log serves after | 1,516, 1,458, 1,360 | 1,311, 1,262, 1,384 |
 
 The third run with the changes also had a spike of 135 ms two seconds after the takeovers, and three moves. Neither that nor its return was traced. The changes act in different seconds, and were not run separately.
+In a run with three processes, a resumed member had 17,089 fenced records, whose three copies are 51 MB. The loopback traffic rose by only 9 MB.
 
 ## A node's CPU time
 
