@@ -93,3 +93,12 @@ The simulator has the fault `CLIENT_VOTER_PARTITION`, and counts the path `LOG_M
 With the seed profile `MOVES`, which 5% of the seeds and `--faults CLIENT_VOTER_PARTITION` use, 160 of 1,000 did. The first seeds also found the probe below feature level 6.
 
 On the final design, 1,800 fresh seeds with that fault and the 8,000 fixed ones had no violation. 255 and 93 of them reached the path.
+
+## Independent test
+
+An independent tester (a model) found no loss or wrong answer on real processes, but two outages. Neither has had an attempt yet.
+
+| Find | Cause | Possible fix |
+|---|---|---|
+| KI-560: with neither voter reachable, 24 of 24 logs waited until the links healed | `WriterRecovery.compareTail` reads directly, because only an archive's read can be forwarded | Forward a segment's read at level 7 |
+| KI-561: at the replica limit, a partition of 2 s stopped 4 to 24 of 24 logs. With hash placement this is a regression; with the default, 0.4.0 has it too | The destination shares a node with the old segment, which refuses a log's second segment | Choose a destination that admits the segment, or exempt the successor of a recovered one |

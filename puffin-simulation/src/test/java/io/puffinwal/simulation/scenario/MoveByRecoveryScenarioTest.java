@@ -6,6 +6,7 @@ import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.KnownIssue;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
@@ -16,6 +17,9 @@ import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * R11: a writer reaches its segment's quorum only through a forwarder. The log's metadata log is in
@@ -153,6 +157,26 @@ class MoveByRecoveryScenarioTest extends Scenario {
     runMillis(100);
 
     commitRecords(writer, 1);
+  }
+
+  @Test
+  @ExtendWith(FirstSeedResolver.class)
+  @ExpectedToFail(
+      value = "KI-560: the recovery reads a stored record only from the old voters directly",
+      withExceptions = KnownIssue.Reproduced.class)
+  void storedRecordCommitsAlthoughNoOldVoterAnswers() {
+    startWriter(/* nodesPerZone= */ 2, PlacementPolicy.AFFINITY);
+    startZoneOutage();
+    Host clientHost = client.getProcess().getHost();
+    List<Host> voterHosts = List.of(getOldVoter(ZONE_A).getHost(), getOldVoter(ZONE_B).getHost());
+    network.addPartition(
+        (source, destination) -> voterHosts.contains(source) && destination.equals(clientHost));
+
+    AppendHistory append = writer.appendRecord(10);
+    scheduler.runUntil(append::isAcknowledged, Duration.ofSeconds(30));
+
+    assertThat(storesRecord(getOldVoter(ZONE_A), append)).isTrue();
+    KnownIssue.assertFixed(() -> assertThat(append.isAcknowledged()).isTrue());
   }
 
   @RepeatedTest(2)
