@@ -7,6 +7,7 @@ import io.puffinwal.simulation.KnownIssue;
 import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import io.puffinwal.storage.StoreSettings;
@@ -109,7 +110,12 @@ class CrowdedWritersScenarioTest extends AffinityScenario {
       value = "KI-490: the rewrite into sorted runs takes most of a saturated disk for seconds",
       withExceptions = KnownIssue.Reproduced.class)
   void writersWithoutTruncationKeepTheirGoodput() {
-    assertGoodputWithoutTruncation(SMALL_STORE);
+    // A single seed can miss the bug, depending on the timing of its sorting passes.
+    for (int seed = 1; seed <= SEED_COUNT; seed++) {
+      scheduler = new Scheduler(seed, null);
+      clients.clear();
+      assertGoodputWithoutTruncation(SMALL_STORE);
+    }
   }
 
   /** A node without a memory tier sorts no records. */
