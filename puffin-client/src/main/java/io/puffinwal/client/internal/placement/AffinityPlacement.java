@@ -56,7 +56,6 @@ public final class AffinityPlacement implements Placement, Watcher {
   private static final int SETTLING_TICKS = 5 * TICKS_PER_SECOND;
 
   private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(1);
-  private static final int POLL_STEP_PERCENT = 3;
 
   private static final int STAY_LOG_INTERVAL_TICKS = 5 * TICKS_PER_SECOND;
 
@@ -69,6 +68,7 @@ public final class AffinityPlacement implements Placement, Watcher {
   private final DelayBudget pauseBudget = new DelayBudget();
 
   private final PathMemory memory = new PathMemory();
+  private final SpacePollTrigger spaceTrigger = new SpacePollTrigger();
 
   /**
    * Overlapping polls unbalance the nodes, so their times are random, and a move does not make them
@@ -113,7 +113,6 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private long nextRetryTick;
   private long nextStayLogTick;
-  private int nextPollPercent = SpaceLimits.LOW_SPACE_PERCENT;
   private boolean isPolling;
 
   public AffinityPlacement(ClusterView cluster, DelayEstimator delays) {
@@ -182,7 +181,8 @@ public final class AffinityPlacement implements Placement, Watcher {
       declareLoad();
     } else if (declaredPartition != selectDeclaredPartition()
         || !declaredNodeIds.containsAll(listLoadedNodes())
-        || !delayedNodeIds.containsAll(listDelayedNodes())) {
+        || !delayedNodeIds.containsAll(listDelayedNodes())
+        || (spaceTrigger.isSampleDue(tick) && hasWriters())) {
       declareLoad();
     }
     rules.recordRestart(isVoterRestarting(), tick);
@@ -537,7 +537,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     nodeIds.stream().filter(id -> !previousNodeIds.contains(id)).forEach(delays::resetDelay);
     preferredPartition = destination.partition();
     lastMoveTick = cluster.getTick();
-    nextPollPercent = SpaceLimits.LOW_SPACE_PERCENT;
+    spaceTrigger.recordMove();
     declareLoad(
         voters.stream()
             .filter(voter -> voter.state() == State.DELAYED && !nodeIds.contains(voter.nodeId()))
@@ -599,8 +599,9 @@ public final class AffinityPlacement implements Placement, Watcher {
       return;
     }
     loadByDeclaredNodeId.put(nodeId, load);
-    if (load.livePercent() >= nextPollPercent) {
-      nextPollPercent = load.livePercent() + POLL_STEP_PERCENT;
+    int maxLivePercent =
+        loadByDeclaredNodeId.values().stream().mapToInt(NodeLoad::livePercent).max().orElseThrow();
+    if (spaceTrigger.recordOccupancy(maxLivePercent)) {
       nextPollTick = cluster.getTick();
     }
   }

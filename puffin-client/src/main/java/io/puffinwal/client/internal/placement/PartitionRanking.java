@@ -23,6 +23,9 @@ final class PartitionRanking {
   /** A move must gain this share of one node's cost, so that noise causes none. */
   private static final double MIN_RELATIVE_GAIN = 0.2;
 
+  /** The difference in occupancy for which a writer leaves a node that is filling up. */
+  private static final int MIN_SPACE_GAIN_PERCENT = 4;
+
   private static final Comparator<Score> SCORE_ORDER =
       Comparator.comparingInt(Score::degradedCount).thenComparingLong(Score::cost);
 
@@ -111,10 +114,31 @@ final class PartitionRanking {
    */
   boolean improvesBalance(Score current, Score best) {
     double minGain =
-        Math.max(ownKibPerSecond / 2.0, MIN_RELATIVE_GAIN * current.cost / state.zones().size());
+        relievesFillingNode(current, best)
+            ? (double) ownKibPerSecond * MIN_SPACE_GAIN_PERCENT / PERCENT_PER_WRITER
+            : Math.max(ownKibPerSecond / 2.0, MIN_RELATIVE_GAIN * current.cost / state.zones().size());
     return current.degradedCount == best.degradedCount
         && (current.degradedCount == 0 || lacksSpace(current))
         && current.cost - best.cost > minGain;
+  }
+
+  /**
+   * The usual minimum gain grows with the number of writers, and can exceed a node's free space.
+   * Without the gain in space, a small writer would follow the variation of the others' loads.
+   */
+  private boolean relievesFillingNode(Score current, Score best) {
+    List<Member> currentMembers = state.getMembership(current.partition).members();
+    List<Member> bestMembers = state.getMembership(best.partition).members();
+    return IntStream.range(0, currentMembers.size())
+        .anyMatch(
+            zoneIndex -> {
+              NodeLoad source = loadByNodeId.get(currentMembers.get(zoneIndex).nodeId());
+              NodeLoad destination = loadByNodeId.get(bestMembers.get(zoneIndex).nodeId());
+              return source != null
+                  && destination != null
+                  && source.livePercent() >= SpaceLimits.FILLING_PERCENT
+                  && source.livePercent() - destination.livePercent() > MIN_SPACE_GAIN_PERCENT;
+            });
   }
 
   /** Returns true if a node of this client's partition is nearly full, or will be. */

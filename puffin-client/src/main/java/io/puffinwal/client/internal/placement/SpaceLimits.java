@@ -14,6 +14,9 @@ final class SpaceLimits {
   /** Above this share of its capacity, a node's retained records count against it. */
   static final int LOW_SPACE_PERCENT = 40;
 
+  /** From this occupancy, a small gain in space is worth a move. */
+  static final int FILLING_PERCENT = 78;
+
   /** A node is full at about 85% to 92%, depending on its size. */
   private static final int NEARLY_FULL_PERCENT = 80;
 
