@@ -109,7 +109,7 @@ final class OutlierDetector {
     long[] latencies =
         reports.values().stream()
             .filter(report -> report.syncLatencyMicros() > 0)
-            .mapToLong(report -> Math.max(report.syncLatencyMicros(), report.latencyMicros()))
+            .mapToLong(OutlierDetector::getPeerLatencyMicros)
             .sorted()
             .toArray();
     medianMicros = latencies.length == 0 ? 0 : latencies[(latencies.length - 1) / 2];
@@ -192,6 +192,14 @@ final class OutlierDetector {
             severity);
   }
 
+  /**
+   * Returns the latency with which other nodes are compared. The sustained one is 0 until a node
+   * has enough samples, so a node whose load has just started would seem fast.
+   */
+  private static long getPeerLatencyMicros(NodeReport report) {
+    return Math.max(report.syncLatencyMicros(), report.latencyMicros());
+  }
+
   /** Returns {@code latencyMicros} as a multiple of the limit; above 1 it is an outlier. */
   private double computeSeverity(long latencyMicros) {
     long thresholdMicros = TimeUnit.MICROSECONDS.convert(settings.slowSyncThreshold());
@@ -230,7 +238,7 @@ final class OutlierDetector {
             .filter(
                 report ->
                     report.writtenBytesPerSecond() >= MIN_LOAD_SHARE * own.writtenBytesPerSecond())
-            .mapToLong(NodeReport::latencyMicros)
+            .mapToLong(OutlierDetector::getPeerLatencyMicros)
             .sorted()
             .toArray();
     // The array includes own.
@@ -244,6 +252,6 @@ final class OutlierDetector {
             report ->
                 COMPARABLE_RATE_FACTOR * report.writtenBytesPerSecond()
                         >= own.writtenBytesPerSecond()
-                    && MEDIAN_FACTOR * report.latencyMicros() < own.latencyMicros());
+                    && MEDIAN_FACTOR * getPeerLatencyMicros(report) < own.latencyMicros());
   }
 }

@@ -111,9 +111,14 @@ public final class FlowControl {
     return bytesByPrincipal;
   }
 
-  /** Returns true if the group commits are slow only because of large writes. */
+  /**
+   * Returns true if the group commits are slow only because of large writes. Each call also samples
+   * the background writes, so it must accompany each sample of the fsync latency.
+   */
   public boolean isDiskSaturated() {
-    return probe.isSaturated(loop.getNanoTime());
+    long nowNanos = loop.getNanoTime();
+    probe.sampleBackgroundWrites(nowNanos);
+    return probe.isSaturated(nowNanos);
   }
 
   /** Reports a group commit, with the store's statistics after it. */

@@ -45,6 +45,9 @@ final class SaturationProbe {
   /** Compaction and repair resume after this time, even if the probe has not finished. */
   private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A commit that waits behind a background write counts as a series of this mean size. */
+  private static final long BACKGROUND_WRITE_BYTES = 1 << 20;
+
   private enum Phase {
     IDLE,
     DRAINING,
@@ -83,6 +86,10 @@ final class SaturationProbe {
   // At the start of the empty commit.
   private long startSyncCount;
   private long startSyncNanos;
+  private long startDurableOffset;
+
+  /** The bytes that repair or a checkpoint has added to the commit that was to be empty. */
+  private long probeBytes;
 
   SaturationProbe(LogStore store, long nowNanos) {
     this.store = store;
@@ -93,6 +100,27 @@ final class SaturationProbe {
   boolean isSaturated(long nowNanos) {
     return faultScore < MIN_FAULT_SCORE
         && (nowNanos - saturationEndNanos < 0 || slowCommitNanos >= MIN_INTERVAL_NANOS);
+  }
+
+  /**
+   * Extends the saturation if the pending commit waits behind a background write. Such commits are
+   * latency samples too, but form no series if they are rare, and {@link #recordCommit} never
+   * receives the empty ones.
+   */
+  void sampleBackgroundWrites(long nowNanos) {
+    if (isRunning() || !store.isWritingArchive()) {
+      return;
+    }
+    long pendingNanos = store.getStatistics().pendingSyncNanos();
+    if (pendingNanos < SLOW_COMMIT_NANOS) {
+      return;
+    }
+    if (slowCommitCount == 0) {
+      // Without a reference, slow small commits would not raise faultScore.
+      lastMeanNanos = pendingNanos;
+      lastMeanBytes = BACKGROUND_WRITE_BYTES;
+    }
+    extendSaturation(nowNanos);
   }
 
   boolean holdsAppends() {
@@ -122,7 +150,7 @@ final class SaturationProbe {
       if (durationNanos < SLOW_COMMIT_NANOS) {
         intervalNanos = MIN_INTERVAL_NANOS;
         faultScore = 0;
-      } else if (2 * SATURATION_FACTOR * sizeBytes <= lastMeanBytes) {
+      } else if (isMuchSmallerThanSeries(sizeBytes)) {
         updateFaultScore(durationNanos, /* score= */ 1, nowNanos);
       }
       return;
@@ -158,11 +186,15 @@ final class SaturationProbe {
       StoreStatistics statistics = store.getStatistics();
       startSyncCount = statistics.syncCount();
       startSyncNanos = statistics.syncNanos();
+      startDurableOffset = store.getDurableOffset();
       phase = Phase.WRITING;
       store.probeDisk();
     } else if (phase == Phase.WRITING || phase == Phase.WAITING) {
       StoreStatistics statistics = store.getStatistics();
       long syncCount = statistics.syncCount() - startSyncCount;
+      if (phase == Phase.WRITING) {
+        probeBytes = store.getWriteOffset() - startDurableOffset;
+      }
       if (syncCount > 0) {
         finishProbe((statistics.syncNanos() - startSyncNanos) / syncCount, nowNanos);
       } else if (statistics.pendingSyncNanos() >= SLOW_COMMIT_NANOS) {
@@ -178,7 +210,9 @@ final class SaturationProbe {
   }
 
   private void finishProbe(long probeNanos, long nowNanos) {
-    updateFaultScore(probeNanos, PROBE_SCORE, nowNanos);
+    boolean isEmptyEnough =
+        probeBytes < WriteWindowEstimator.SMALL_COMMIT_BYTES || isMuchSmallerThanSeries(probeBytes);
+    updateFaultScore(probeNanos, isEmptyEnough ? PROBE_SCORE : 0, nowNanos);
     boolean isSaturated = faultScore == 0;
     long latencyNanos = isSaturated ? probeNanos : Math.min(probeNanos, lastProbeNanos);
     lastProbeNanos = probeNanos;
@@ -190,6 +224,10 @@ final class SaturationProbe {
     phase = Phase.IDLE;
     store.setBackgroundWritesPaused(false);
     resetSeries();
+  }
+
+  private boolean isMuchSmallerThanSeries(long sizeBytes) {
+    return 2 * SATURATION_FACTOR * sizeBytes <= lastMeanBytes;
   }
 
   /** Takes the duration of an empty commit, or of one that is much smaller than the series'. */

@@ -114,6 +114,10 @@ public final class SimulatedProcess implements EventLoop {
     cpuCost = cost;
   }
 
+  boolean hasCpuCost() {
+    return !cpuCost.equals(CpuCost.NONE);
+  }
+
   /** Returns the time until the work so far is finished, not counting the queued events. */
   long getBusyNanos() {
     return Math.max(0, busyUntilNanos - scheduler.getNowNanos());

@@ -23,12 +23,6 @@ import org.junit.jupiter.api.Tag;
 class RandomOverloadScenarioTest extends AffinityScenario {
   private static final int MAX_PENDING_APPENDS_PER_LOG = 32;
 
-  /**
-   * A simulated loop handles its events in arrival order, unlike a real one. The pending appends
-   * cost at most this much CPU time, so that a probe behind them meets the stall timeout.
-   */
-  private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(100).toNanos();
-
   private static final int OVERLOAD_SECONDS = 8;
 
   /** Exceeds the time after which peer reports exclude a voter. */
@@ -42,19 +36,12 @@ class RandomOverloadScenarioTest extends AffinityScenario {
     int nodesPerZone = 2 + random.nextInt(2);
     int clientCount = 1 + random.nextInt(4);
     PlacementPolicy policy = random.pickElement(List.of(PlacementPolicy.values()));
-    int bytesPerSecond = random.pickElement(List.of(4_000_000, 6_000_000, 8_000_000));
+    int bytesPerSecond = random.pickElement(List.of(2_000_000, 4_000_000, 8_000_000));
     int payloadBytes = random.pickElement(List.of(4 << 10, 16 << 10, 64 << 10));
-    int cpuFactor = random.pickElement(List.of(1, 10, 20, 50));
+    int cpuFactor = random.pickElement(List.of(1, 10, 20, 50, 100));
     boolean isLinkLimited = random.drawChance(0.3);
     Duration bulkDelay = Duration.ofMillis(random.drawChance(0.3) ? random.nextInt(4500) : 0);
     CpuCost cost = CpuCost.ONE_CORE.multiplyBy(cpuFactor);
-    long appendNanos =
-        cost.taskNanos() + 2 * cost.messageNanos() + cost.kibibyteNanos() * (payloadBytes >> 10);
-    int maxPendingCount =
-        Math.clamp(
-            MAX_BACKLOG_NANOS / (appendNanos * clientCount * LOGS_PER_CLIENT),
-            1,
-            MAX_PENDING_APPENDS_PER_LOG);
     expectsProgress = false;
     startCluster(
         createLargeSettings(nodesPerZone).withPartitionCount(nodesPerZone << random.nextInt(4)));
@@ -74,7 +61,7 @@ class RandomOverloadScenarioTest extends AffinityScenario {
     }
     for (SimulatedClient client : clients) {
       long clientBytesPerSecond = (long) bytesPerSecond * (1 + random.nextInt(8)) / 2;
-      startHeavyLoad(client, payloadBytes, clientBytesPerSecond, maxPendingCount);
+      startHeavyLoad(client, payloadBytes, clientBytesPerSecond);
     }
     runMillis(OVERLOAD_SECONDS * 1000);
     isOverloaded = false;
@@ -99,7 +86,7 @@ class RandomOverloadScenarioTest extends AffinityScenario {
   }
 
   private void startHeavyLoad(
-      SimulatedClient client, int payloadBytes, long bytesPerSecond, int maxPendingCount) {
+      SimulatedClient client, int payloadBytes, long bytesPerSecond) {
     List<SimulatedWriter> writers = List.copyOf(client.listWriters());
     client
         .getProcess()
@@ -107,7 +94,7 @@ class RandomOverloadScenarioTest extends AffinityScenario {
             Duration.ofSeconds(payloadBytes).dividedBy(bytesPerSecond),
             () -> {
               SimulatedWriter writer = scheduler.getRandom().pickElement(writers);
-              if (isOverloaded && writer.getPendingCount() < maxPendingCount) {
+              if (isOverloaded && writer.getPendingCount() < MAX_PENDING_APPENDS_PER_LOG) {
                 writer.appendRecord(payloadBytes);
               }
             });
