@@ -85,8 +85,7 @@ class RandomOverloadScenarioTest extends AffinityScenario {
     return List.of(countPath(RarePath.NODE_MARKED_SLOW), countPath(RarePath.NODE_MARKED_DOWN));
   }
 
-  private void startHeavyLoad(
-      SimulatedClient client, int payloadBytes, long bytesPerSecond) {
+  private void startHeavyLoad(SimulatedClient client, int payloadBytes, long bytesPerSecond) {
     List<SimulatedWriter> writers = List.copyOf(client.listWriters());
     client
         .getProcess()

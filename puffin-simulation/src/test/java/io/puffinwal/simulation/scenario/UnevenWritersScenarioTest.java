@@ -45,7 +45,9 @@ class UnevenWritersScenarioTest extends OccupancyScenario {
     runMillis(DURATION_SECONDS * 1000);
 
     assertThat(countPath(RarePath.APPEND_STORAGE_FULL)).as("refused appends").isZero();
-    assertThat(countRolls() - rollCount).as("rolls").isLessThanOrEqualTo(maxMoveCount * LOGS_PER_CLIENT);
+    assertThat(countRolls() - rollCount)
+        .as("rolls")
+        .isLessThanOrEqualTo(maxMoveCount * LOGS_PER_CLIENT);
     assertThat(cluster.listNodes()).allMatch(node -> getLivePercent(node) >= 75);
   }
 }

@@ -116,7 +116,8 @@ final class PartitionRanking {
     double minGain =
         relievesFillingNode(current, best)
             ? (double) ownKibPerSecond * MIN_SPACE_GAIN_PERCENT / PERCENT_PER_WRITER
-            : Math.max(ownKibPerSecond / 2.0, MIN_RELATIVE_GAIN * current.cost / state.zones().size());
+            : Math.max(
+                ownKibPerSecond / 2.0, MIN_RELATIVE_GAIN * current.cost / state.zones().size());
     return current.degradedCount == best.degradedCount
         && (current.degradedCount == 0 || lacksSpace(current))
         && current.cost - best.cost > minGain;
