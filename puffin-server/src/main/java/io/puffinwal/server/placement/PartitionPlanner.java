@@ -33,6 +33,12 @@ public final class PartitionPlanner {
   /** A node is full at about 0.9. */
   private static final double MAX_SPACE_FRACTION = 0.85;
 
+  /**
+   * Above this occupancy of its zone, a full node keeps its nearly empty partitions. Moving them
+   * frees no space, and writers need them to return to the node.
+   */
+  private static final double HIGH_ZONE_SPACE_FRACTION = 0.7;
+
   private PartitionPlanner() {}
 
   /**
@@ -264,7 +270,9 @@ public final class PartitionPlanner {
   private static boolean hasSpaceToSubstitute(
       ZonePlan plan, ZonePlan.Node node, ZonePlan.Node target, int partition) {
     if (node.assessment.isFull()) {
-      return canRelieveFullNode(plan, target, partition);
+      return canRelieveFullNode(plan, target, partition)
+          && !(plan.computeLiveFraction() >= HIGH_ZONE_SPACE_FRACTION
+              && plan.isNearlyEmpty(partition));
     }
     return node.assessment.isDown()
         || !plan.getMember(partition).isVoter()

@@ -50,7 +50,7 @@ final class SpaceEstimator {
   }
 
   /** The partitions of a node that reports no sizes count as equal. */
-  private double estimateStoredBytes(String holderId, int partition) {
+  double estimateStoredBytes(String holderId, int partition) {
     return hasSizes(holderId)
         ? getStoredBytes(holderId, partition)
         : (double) getAssessment(holderId).liveBytes()

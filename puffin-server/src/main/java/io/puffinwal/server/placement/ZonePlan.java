@@ -169,6 +169,21 @@ final class ZonePlan {
         && sourceBytes + targetBytes < maxFraction * (sourceCapacityBytes + targetCapacityBytes);
   }
 
+  /** Returns the share of the zone's reported capacity that holds live records. */
+  double computeLiveFraction() {
+    long liveBytes = listNodes().stream().mapToLong(node -> node.assessment.liveBytes()).sum();
+    long capacityBytes =
+        listNodes().stream().mapToLong(node -> node.assessment.capacityBytes()).sum();
+    return (double) liveBytes / (double) Math.max(1, capacityBytes);
+  }
+
+  /** Returns true if the partition has less than a tenth of its assignee's mean partition size. */
+  boolean isNearlyEmpty(int partition) {
+    Node node = getAssignee(partition);
+    return 10 * space.estimateStoredBytes(node.info.id(), partition) * node.partitions.cardinality()
+        < (double) node.assessment.liveBytes();
+  }
+
   /** Returns true if {@code node} still stores records of a partition that has moved away. */
   boolean isReleasing(Node node) {
     return IntStream.range(0, partitions.size())

@@ -293,6 +293,21 @@ class PartitionPlannerTest {
     }
   }
 
+  /** One partition has all records of a1, and fits on no other node. */
+  @ParameterizedTest
+  @CsvSource({"40, 1", "65, 16"})
+  void fullNodeKeepsEmptyPartitionsOnlyIfItsZoneIsNearlyFull(
+      int substitutePercent, int expectedPartitionCount) {
+    createCluster(3, 2, 32);
+    setFull("a1");
+    setStoredPartitions("a1", List.of(listPartitions(state, "a1").getFirst()), 88);
+    setLivePercent("a2", substitutePercent);
+
+    replaceNodes();
+
+    assertThat(countPartitions("a1")).isEqualTo(expectedPartitionCount);
+  }
+
   @Test
   void keepsPartitionThatWouldFillEmptySubstitute() {
     createCluster(3, 2, 32);
