@@ -161,8 +161,15 @@ final class OutlierDetector {
       history.recentLagEndTick = tick + settings.getRecentSlownessTicks();
     }
     boolean isSustained = history.slowTicks == sustainedTicks;
+    // Small commits have been slow too, so equally slow peers have a fault of their own.
+    boolean isDiskFaulty =
+        !report.isDiskSaturated()
+            && history.slowDiskTicks == sustainedTicks
+            && diskSeverity >= SEVERE_FACTOR;
     boolean isOutlier =
-        severity > 1 && severity >= computeRequiredSeverity(nodeId) && !isTypicalOfItsLoad(report);
+        severity > 1
+            && severity >= computeRequiredSeverity(nodeId)
+            && (isDiskFaulty || !isTypicalOfItsLoad(report));
     if (isDiskSlow) {
       history.slowDiskEndTick = tick + sustainedTicks;
     }

@@ -8,6 +8,7 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import io.puffinwal.storage.StoreSettings;
 import java.time.Duration;
@@ -85,6 +86,31 @@ class BusyDiskScenarioTest extends Scenario {
 
     assertThat(scheduler.runUntil(() -> isSlow(substitute), Duration.ofSeconds(6))).isTrue();
     assertThat(getLiveBytes(substitute)).isLessThan(FILLED_BYTES);
+  }
+
+  /** The other nodes are almost idle, so only these faulty disks have a comparable load. */
+  @RepeatedTest(2)
+  void disksOfAllVotersWithAHighFixedLatencyAreMarked() {
+    expectsProgress = false;
+    startCluster(createLargeSettings(3).withPartitionCount(9));
+    SimulatedWriter writer = openWriter();
+    SimulatedClient lightClient =
+        cluster.startClient(ZONE_A, builder -> builder.setPlacementPolicy(PlacementPolicy.HASH));
+    List<SimulatedWriter> lightWriters =
+        openAll(lightClient, IntStream.range(0, LOG_COUNT).mapToObj(index -> cluster.getOracle().getLog("light" + index)).toList());
+    lightClient.getProcess().schedulePeriodically(Duration.ofMillis(200), () -> lightWriters.forEach(lightWriter -> lightWriter.appendRecord(16)));
+    writer
+        .getClient()
+        .getProcess()
+        .schedulePeriodically(Duration.ofMillis(10), () -> writer.appendRecord(PAYLOAD_BYTES));
+    runMillis(5000);
+    List<SimulatedNode> voters = cluster.listNodes().stream().filter(node -> getLiveBytes(node) > 1 << 20).toList();
+    assertThat(voters).hasSize(3);
+
+    voters.forEach(voter -> voter.setDiskLatency(Duration.ofMillis(100)));
+
+    assertThat(scheduler.runUntil(() -> voters.stream().anyMatch(this::isSlow), Duration.ofSeconds(10)))
+        .isTrue();
   }
 
   /** Truncates half of the records in each journal file, and returns a voter once it compacts. */

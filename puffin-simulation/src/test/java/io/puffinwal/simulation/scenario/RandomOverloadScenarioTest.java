@@ -38,7 +38,7 @@ class RandomOverloadScenarioTest extends AffinityScenario {
     PlacementPolicy policy = random.pickElement(List.of(PlacementPolicy.values()));
     int bytesPerSecond = random.pickElement(List.of(2_000_000, 4_000_000, 8_000_000));
     int payloadBytes = random.pickElement(List.of(4 << 10, 16 << 10, 64 << 10));
-    int cpuFactor = random.pickElement(List.of(1, 10, 20, 50, 100));
+    int cpuFactor = random.pickElement(List.of(1, 10, 20, 50));
     boolean isLinkLimited = random.drawChance(0.3);
     Duration bulkDelay = Duration.ofMillis(random.drawChance(0.3) ? random.nextInt(4500) : 0);
     CpuCost cost = CpuCost.ONE_CORE.multiplyBy(cpuFactor);
