@@ -97,19 +97,30 @@ class BusyDiskScenarioTest extends Scenario {
     SimulatedClient lightClient =
         cluster.startClient(ZONE_A, builder -> builder.setPlacementPolicy(PlacementPolicy.HASH));
     List<SimulatedWriter> lightWriters =
-        openAll(lightClient, IntStream.range(0, LOG_COUNT).mapToObj(index -> cluster.getOracle().getLog("light" + index)).toList());
-    lightClient.getProcess().schedulePeriodically(Duration.ofMillis(200), () -> lightWriters.forEach(lightWriter -> lightWriter.appendRecord(16)));
+        openAll(
+            lightClient,
+            IntStream.range(0, LOG_COUNT)
+                .mapToObj(index -> cluster.getOracle().getLog("light" + index))
+                .toList());
+    lightClient
+        .getProcess()
+        .schedulePeriodically(
+            Duration.ofMillis(200),
+            () -> lightWriters.forEach(lightWriter -> lightWriter.appendRecord(16)));
     writer
         .getClient()
         .getProcess()
         .schedulePeriodically(Duration.ofMillis(10), () -> writer.appendRecord(PAYLOAD_BYTES));
     runMillis(5000);
-    List<SimulatedNode> voters = cluster.listNodes().stream().filter(node -> getLiveBytes(node) > 1 << 20).toList();
+    List<SimulatedNode> voters =
+        cluster.listNodes().stream().filter(node -> getLiveBytes(node) > 1 << 20).toList();
     assertThat(voters).hasSize(3);
 
     voters.forEach(voter -> voter.setDiskLatency(Duration.ofMillis(100)));
 
-    assertThat(scheduler.runUntil(() -> voters.stream().anyMatch(this::isSlow), Duration.ofSeconds(10)))
+    assertThat(
+            scheduler.runUntil(
+                () -> voters.stream().anyMatch(this::isSlow), Duration.ofSeconds(10)))
         .isTrue();
   }
 
