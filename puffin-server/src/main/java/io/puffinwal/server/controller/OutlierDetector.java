@@ -38,6 +38,9 @@ final class OutlierDetector {
   /** A node's latency is comparable to that at another write rate only from this share of it. */
   private static final double MIN_LOAD_SHARE = 0.5;
 
+  /** From this mean size of its commits, a disk's latency may be due to its load. */
+  private static final int LARGE_COMMIT_BYTES = 1 << 20;
+
   /**
    * The result for one node.
    *
@@ -161,9 +164,11 @@ final class OutlierDetector {
       history.recentLagEndTick = tick + settings.getRecentSlownessTicks();
     }
     boolean isSustained = history.slowTicks == sustainedTicks;
-    // Small commits have been slow too, so equally slow peers have a fault of their own.
+    // Load does not explain slow small commits, so equally slow peers have a fault of their own.
+    double commitBytes = report.writtenBytesPerSecond() * (report.syncLatencyMicros() / 1e6);
     boolean isDiskFaulty =
         !report.isDiskSaturated()
+            && commitBytes < LARGE_COMMIT_BYTES
             && history.slowDiskTicks == sustainedTicks
             && diskSeverity >= SEVERE_FACTOR;
     boolean isOutlier =
