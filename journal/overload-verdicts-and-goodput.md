@@ -14,7 +14,7 @@ The seeds are those of `RandomOverloadScenarioTest`, [whose failures were untrac
 | A seed with wider ranges, `SLOW` | An equally loaded peer had too few samples for a sustained latency, and its 0 counted as fast | A peer's recent fsync latency counts too |
 
 Two of the test's three narrowings are undone: disks have 2 MB/s again, and the pending appends have no bound on their CPU time. The third stays.
-With processors up to 200 times slower, 159 of 160 seeds passed. In the other, the controller's own work saturated its node at 200 times. With up to 100 times, one of 20 other seeds failed at 100 times:
+The final code passes 100 of 100 seeds. With processors up to 200 times slower, 159 of 160 seeds passed. In the other, the controller's own work saturated its node at 200 times. With up to 100 times, one of 20 other seeds failed at 100 times:
 `MemoryDisk` times a write until the loop handles its completion, so small commits on an idle disk took 30 to 87 ms. A real write is timed in its own thread, but a host without CPU time can delay that too.
 Subtracting the loop's CPU time from the simulated latency is the next step; it was not tried.
 
