@@ -25,8 +25,11 @@ final class DelayBudget {
    */
   private static final int[] BUDGET_FACTORS = {1, 8, 64, 128, 256};
 
-  /** A greater urgent delay counts no more, so that each move lengthens the least interval. */
-  private static final long MAX_URGENT_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  /** From this count of recent moves, a great delay is more likely due to them than to a node. */
+  private static final int CASCADE_MOVE_COUNT = 3;
+
+  /** A greater delay then counts no more, which keeps further moves seconds apart. */
+  private static final long MAX_CASCADE_DELAY_NANOS = Duration.ofMillis(25).toNanos();
 
   private static final int MAX_RECENT_MOVE_COUNT = BUDGET_FACTORS.length - 1;
 
@@ -46,9 +49,11 @@ final class DelayBudget {
    */
   void recordDelay(int zoneIndex, long delayNanos, boolean isUrgent) {
     long sum = sumByZoneIndex[zoneIndex];
+    long maxDelayNanos =
+        getRecentMoveCount() >= CASCADE_MOVE_COUNT ? MAX_CASCADE_DELAY_NANOS : SEVERE_DELAY_NANOS;
     long charge =
         isUrgent || delayNanos >= SEVERE_DELAY_NANOS
-            ? URGENT_WEIGHT * Math.min(delayNanos, MAX_URGENT_DELAY_NANOS)
+            ? URGENT_WEIGHT * Math.min(delayNanos, maxDelayNanos)
             : delayNanos;
     sumByZoneIndex[zoneIndex] =
         delayNanos == 0 ? sum - sum / SUM_DECAY_DIVISOR : Math.min(getBudget(), sum + charge);

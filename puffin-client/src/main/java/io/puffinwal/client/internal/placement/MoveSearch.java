@@ -30,6 +30,11 @@ final class MoveSearch {
   /** A node's load may have grown by this fraction since the poll without another writer. */
   private static final int LOAD_TOLERANCE_DIVISOR = 32;
 
+  /**
+   * After this many recent moves, load is the likely cause, which a node without writers relieves.
+   */
+  private static final int MAX_AVOIDING_MOVE_COUNT = 2;
+
   /** The placement that searches. A search ends with one call of a {@code handle} method. */
   interface Owner {
     /** Declares the load to {@code nodeIds} too, and withdraws the previous reservation. */
@@ -204,7 +209,9 @@ final class MoveSearch {
       NodeLoad load = usableLoads.get(nodeId);
       if (load != null && !isVoter(nodeId)) {
         long randomPart = cluster.getLoop().getRandom().nextLong(origin.kibPerSecond + 1);
-        boolean isSuspect = filter.findObstacle(nodeId) != null || load.hasLostWriters();
+        boolean isSuspect =
+            filter.findObstacle(nodeId) != null
+                || (load.hasLostWriters() && origin.recentMoveCount < MAX_AVOIDING_MOVE_COUNT);
         long penalty = isSuspect ? NodeLoad.NO_LIMIT : 0;
         surchargeByNodeId.put(nodeId, origin.kibPerSecond + randomPart + penalty);
       }
