@@ -69,8 +69,7 @@ class MoveAtReplicaLimitScenarioTest extends DirectClientScenario {
   private void reachReplicaLimit() {
     PuffinClient client = connectClient(startClient().getProcess());
     for (int index = 0; index < 4 * MAX_REPLICA_COUNT; index++) {
-      var unused =
-          client.openWriter("other/" + index).thenCompose(w -> w.appendRecord(new byte[8]));
+      var _ = client.openWriter("other/" + index).thenCompose(w -> w.appendRecord(new byte[8]));
       runMillis(10);
     }
   }
