@@ -27,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Rules from the data losses of other systems' object tiers. {@link BackupInstanceTest} has the two
@@ -112,6 +113,21 @@ class DataLossRulesTest extends ShardFixture {
     assertThatThrownBy(() -> uploader.uploadEvents(List.of(creation)))
         .isInstanceOf(DiscontinuityException.class)
         .hasMessageContaining("log=ledger/lost sequences=[0,3)");
+  }
+
+  /** The new assignment reports a later epoch whose truncation point precedes the deletion. */
+  @Test
+  @ExpectedToFail(
+      value = "KI-611: the uploader does not compare its stored deletion with the log",
+      withExceptions = AssertionError.class)
+  void deletionThatTheClusterHasLostStopsTheUploader() throws Exception {
+    uploadRecords(uploader, 0, 1);
+    uploader.uploadEvents(
+        List.of(new LogChange(LogChange.Kind.DELETED, LOG_NAME, 1, 0, 1, 1, 20_000)));
+    var creation = new LogChange(LogChange.Kind.CREATED, LOG_NAME, 2, 0, 0, 0, 30_000);
+
+    assertThatThrownBy(() -> new ShardUploader(shard, this).uploadEvents(List.of(creation)))
+        .isInstanceOf(DiscontinuityException.class);
   }
 
   @Test

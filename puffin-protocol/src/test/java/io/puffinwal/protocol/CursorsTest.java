@@ -78,6 +78,16 @@ class CursorsTest {
   }
 
   @Test
+  void listsOnlyCursorsAboveTheSequence() {
+    Cursors cursors =
+        Cursors.of(1, new LogPosition(3, 1, 10))
+            .mergeWith(Cursors.of(2, new LogPosition(3, 7, 20)));
+
+    assertThat(cursors.listIdsAbove(3, 19)).containsExactly(2L);
+    assertThat(cursors.listIdsAbove(3, 20)).isEmpty();
+  }
+
+  @Test
   void fullLayoutKeepsPositionsAndTags() {
     var position = new LogPosition(3, 1L << 50, 10);
     Cursors cursors = Cursors.of(2, position).mergeWith(createTagged(20, 7));

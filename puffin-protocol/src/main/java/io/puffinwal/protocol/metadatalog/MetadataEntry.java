@@ -194,16 +194,30 @@ public record MetadataEntry(
    * from {@code previous}, unless the log has reached that number.
    */
   public MetadataEntry startHistory(long historyNumber, MetadataEntry previous) {
+    return addBoundary(historyNumber, epochStartSequence, previous);
+  }
+
+  /**
+   * R26: adds the boundary of {@code historyNumber} at {@code startSequence}, where the owner's
+   * recovery has started a segment, unless the log has reached that number. The owner cannot tell
+   * whether a successor is lost, whose records had the same sequences under the earlier number.
+   */
+  public MetadataEntry continueUnderHistory(long historyNumber, long startSequence) {
+    return addBoundary(historyNumber, startSequence, this);
+  }
+
+  private MetadataEntry addBoundary(
+      long historyNumber, long startSequence, MetadataEntry previous) {
     if (historyNumber <= getHistoryNumber()) {
       return this;
     }
     var boundary =
         new HistoryBoundary(
-            historyNumber, epoch, epochStartSequence, previous.epoch, previous.epochStartSequence);
+            historyNumber, epoch, startSequence, previous.epoch, previous.epochStartSequence);
     return withBoundaries(Stream.concat(boundaries.stream(), Stream.of(boundary)).toList());
   }
 
-  /** Returns the history number of this entry's epoch. */
+  /** Returns the history number of this entry's last segment. */
   public long getHistoryNumber() {
     return findHistoryNumber(Long.MAX_VALUE);
   }

@@ -400,7 +400,8 @@ public final class MetadataEntryCodec {
           boundary.historyNumber() > historyNumber
               && boundary.epoch() <= entry.epoch()
               && boundary.previousStartSequence() <= boundary.startSequence()
-              && boundary.startSequence() <= entry.epochStartSequence(),
+              && (boundary.previousEpoch() == entry.epoch()
+                  || boundary.startSequence() <= entry.epochStartSequence()),
           "a history boundary is out of order");
       historyNumber = boundary.historyNumber();
     }

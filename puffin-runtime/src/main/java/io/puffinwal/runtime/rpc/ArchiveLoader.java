@@ -10,12 +10,15 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
+import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -29,6 +32,8 @@ public final class ArchiveLoader {
   private final Function<String, @Nullable RequestChannel> channels;
   private final QuorumLogId metadataLogId;
   private final List<String> nodeIds = new ArrayList<>();
+  private final Set<String> memberIds = new HashSet<>();
+  private boolean mayBeStored;
 
   /** {@code channels} returns the channel to a node id, or null to omit that node. */
   public ArchiveLoader(
@@ -37,6 +42,7 @@ public final class ArchiveLoader {
     metadataLogId = state.getMetadataLogId(name);
     Membership membership = state.getMembership(metadataLogId.partition());
     membership.members().forEach(member -> nodeIds.add(member.nodeId()));
+    memberIds.addAll(nodeIds);
     Collections.rotate(nodeIds, name.hashCode());
     nodeIds.addAll(membership.formerNodeIds());
   }
@@ -50,6 +56,14 @@ public final class ArchiveLoader {
       Predicate<Archive> isRequired,
       Consumer<@Nullable MetadataEntry> onDone) {
     loadArchives(entry, isRequired, 0, 0, onDone);
+  }
+
+  /**
+   * After a failed load, returns true if every member, and every former one that was asked, has
+   * answered that it stores no copy. A timeout or a refusal is no such answer.
+   */
+  public boolean isAbsenceConfirmed() {
+    return !mayBeStored;
   }
 
   /** Continues with the node that answered, because a stalled one costs a timeout per archive. */
@@ -67,6 +81,7 @@ public final class ArchiveLoader {
     int nodeIndex = (firstNodeIndex + failureCount) % nodeIds.size();
     RequestChannel channel = channels.apply(nodeIds.get(nodeIndex));
     if (channel == null || !channel.isResponsive()) {
+      mayBeStored |= memberIds.contains(nodeIds.get(nodeIndex));
       loadArchives(entry, isRequired, firstNodeIndex, failureCount + 1, onDone);
       return;
     }
@@ -77,8 +92,11 @@ public final class ArchiveLoader {
         response -> {
           Archive.Content content = decodeContent(archive, read, response);
           if (content == null) {
+            mayBeStored |=
+                !(response instanceof Records records && records.result() == Result.NOT_STORED);
             loadArchives(entry, isRequired, firstNodeIndex, failureCount + 1, onDone);
           } else {
+            mayBeStored = false;
             loadArchives(entry.loadArchive(archive, content), isRequired, nodeIndex, 0, onDone);
           }
         });

@@ -93,24 +93,36 @@ class GroupAfterLossTest extends LossFixture {
     checkSnapshotOfLostRecords(store);
   }
 
+  @Test
+  void ownerDoesNotServeASnapshotOfLostRecordsThatTheEarlierWriterHasReplaced() {
+    var store = new MemorySnapshotStore();
+    store.keepsPosition = false;
+    startCluster(1, 1);
+    String name = findLog(0);
+    openConsumer(name).close();
+    loseTakeoverAndResumeWriter(name, () -> saveSnapshotOfLostRecord(name, store));
+
+    Member owner = startMember(createClient(), name, builder -> builder.setSnapshotStore(store));
+
+    assertLostRecordIsNotServed(owner, name);
+  }
+
+  private void saveSnapshotOfLostRecord(String name, MemorySnapshotStore store) {
+    openAndAppend(name, "lost");
+    PuffinClient client = createClient();
+    Member owner =
+        startMember(
+            client, name, builder -> builder.setSnapshotStore(store).setSnapshotIntervalBytes(1));
+    cluster.waitUntil(() -> store.latest.isPresent(), TIMEOUT);
+    owner.process().pause();
+    client.close();
+  }
+
   private void checkSnapshotOfLostRecords(MemorySnapshotStore store) {
     startCluster(1, 1);
     String name = findLog(0);
     openConsumer(name).close();
-    loseWrites(
-        0,
-        () -> {
-          openAndAppend(name, "lost");
-          PuffinClient client = createClient();
-          Member owner =
-              startMember(
-                  client,
-                  name,
-                  builder -> builder.setSnapshotStore(store).setSnapshotIntervalBytes(1));
-          cluster.waitUntil(() -> store.latest.isPresent(), TIMEOUT);
-          owner.process().pause();
-          client.close();
-        });
+    loseWrites(0, () -> saveSnapshotOfLostRecord(name, store));
     openAndAppend(name, "replacement");
 
     Member owner = startMember(createClient(), name, builder -> builder.setSnapshotStore(store));

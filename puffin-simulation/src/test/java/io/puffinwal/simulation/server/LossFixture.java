@@ -3,6 +3,7 @@ package io.puffinwal.simulation.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.protocol.LogName;
@@ -127,6 +128,18 @@ abstract class LossFixture extends RebuildFixture {
     endOutage.run();
     startNodes(holderIds.subList(0, 2));
     trustDisks(new TrustDisks(holderIds.subList(0, 2), holderIds.subList(2, 3), List.of(), false));
+  }
+
+  /** Loses {@code runTakeover}. The paused earlier writer then appends records 1 and 2. */
+  void loseTakeoverAndResumeWriter(String name, Runnable runTakeover) {
+    SimulatedProcess process = cluster.createProcess("writer");
+    LogWriter writer = waitForResult(createClient(process, 64).openWriter(name));
+    loseWrites(0, process::pause, runTakeover);
+    process.resume();
+    cluster.runFor(SETTLING_DURATION);
+    waitForResult(writer.appendRecord("replacement".getBytes(UTF_8)));
+    waitForResult(writer.appendRecord("next".getBytes(UTF_8)));
+    writer.close();
   }
 
   /** Delivers the delayed commit of a stopped instance to the voters in {@code zoneIndexes}. */

@@ -59,6 +59,21 @@ class ReadStartAfterLossTest extends LossFixture {
   }
 
   @Test
+  void nextPageFailsAfterTheRangeOfAWriterWhoseSuccessorIsLost() {
+    String name = startLog();
+    PuffinClient client = createClient();
+    loseTakeoverAndResumeWriter(name, () -> appendLostRecord(client, name, Source.PAGE));
+    LogReader reader = client.openReader(name);
+
+    assertThat(waitForResult(reader.getRange()).endSequenceExclusive()).isEqualTo(3);
+
+    assertThatThrownBy(() -> waitForResult(reader.readRecords(2, 3, 1)))
+        .hasMessageContaining("has lost");
+    assertThat(readPosition(name, 0).historyNumber()).isZero();
+    assertThat(readPosition(name, 1).historyNumber()).isEqualTo(cluster.getState().historyNumber());
+  }
+
+  @Test
   void replayOfTheWholeLogDeliversTheReplacement() {
     String name = startLog();
     PuffinClient client = createClient();

@@ -15,6 +15,7 @@ import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.TruncatedException;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Release;
@@ -257,7 +258,22 @@ class ReadersAfterLossTest extends LossFixture {
   }
 
   @Test
-  void consumerAndTruncatedTailFailAtAnArchiveThatNoNodeReturns() {
+  void consumerOutlastsTimeoutsOfArchiveReads() {
+    String name = createLogWithTruncatedArchives();
+    var isDropping = new AtomicBoolean(true);
+    LogConsumer consumer =
+        waitForResult(
+            createInterceptedClient(
+                    request -> isDropping.get() && isArchiveRead(request) ? null : request)
+                .openConsumer("warehouse", name));
+    cluster.runFor(TIMEOUT);
+
+    isDropping.set(false);
+
+    assertThat(listPayloads(pollPages(consumer))).startsWith("record-0");
+  }
+
+  private String createLogWithTruncatedArchives() {
     startCluster(1, 1);
     String name = findLog(0);
     openConsumer(name).close();
@@ -268,8 +284,15 @@ class ReadersAfterLossTest extends LossFixture {
       waitForResult(waitForResult(client.openWriter(name)).appendRecord(new byte[1]));
     }
     waitForResult(waitForResult(client.openWriter(name)).truncateLog(31));
+    return name;
+  }
+
+  @Test
+  void consumerAndTruncatedTailFailAtAnArchiveThatNoNodeStores() {
+    String name = createLogWithTruncatedArchives();
     PuffinClient reader =
-        createInterceptedClient(request -> isArchiveRead(request) ? null : request);
+        createInterceptedClient(
+            request -> isArchiveRead(request) ? redirectToAbsentArchive((Read) request) : request);
     var tail = new RecordingSubscriber();
 
     reader.openReader(name).tailRecords(0).subscribe(tail);
@@ -278,6 +301,15 @@ class ReadersAfterLossTest extends LossFixture {
 
     assertThat(tail.end.exceptionNow()).isInstanceOf(TruncatedException.class);
     assertThatThrownBy(() -> pollPages(consumer)).hasMessageContaining("has lost an archive");
+  }
+
+  private static Read redirectToAbsentArchive(Read read) {
+    QuorumLogId id = read.id();
+    return new Read(
+        new QuorumLogId(id.name(), id.partition(), id.epoch() + 1000, id.ordinal()),
+        read.startIndexInclusive(),
+        read.endIndexExclusive(),
+        read.maxBytes());
   }
 
   private static boolean isArchiveRead(Message request) {

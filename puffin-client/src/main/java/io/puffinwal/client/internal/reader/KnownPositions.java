@@ -41,7 +41,15 @@ public final class KnownPositions {
     return List.copyOf(positionsByLog.getOrDefault(name, List.of()));
   }
 
-  /** Keeps the greatest position of each history number and value of {@code isReported}. */
+  /** Epochs never fall as sequences rise, unless the records of one position are lost. */
+  private static boolean hasDiverged(LogPosition known, LogPosition added) {
+    return added.sequence() > known.sequence() && added.epoch() < known.epoch();
+  }
+
+  /**
+   * Keeps the greatest position of each history number and value of {@code isReported}, and one
+   * that has diverged from it.
+   */
   private synchronized void addPosition(LogName name, KnownPosition added) {
     if (added.position.epoch() == LogPosition.UNKNOWN_EPOCH) {
       return;
@@ -50,7 +58,8 @@ public final class KnownPositions {
     for (int index = 0; index < positions.size(); index++) {
       KnownPosition known = positions.get(index);
       if (known.position.historyNumber() == added.position.historyNumber()
-          && known.isReported == added.isReported) {
+          && known.isReported == added.isReported
+          && !hasDiverged(known.position, added.position)) {
         positions.set(index, known.position.compareTo(added.position) < 0 ? added : known);
         return;
       }

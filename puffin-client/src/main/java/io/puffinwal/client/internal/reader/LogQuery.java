@@ -12,6 +12,7 @@ import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
+import io.puffinwal.runtime.rpc.ArchiveLoader;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -162,26 +163,33 @@ public final class LogQuery {
       onView.accept(view);
       return;
     }
-    cluster
-        .createArchiveLoader(name)
-        .loadArchives(
-            view.entry(),
-            goal.isArchiveRequired,
-            entry -> {
-              if (entry == null) {
-                handleMissingArchive(archive);
-              } else if (!scope.isEnded()) {
-                onView.accept(view.withEntry(entry));
-              }
-            });
+    ArchiveLoader loader = cluster.createArchiveLoader(name);
+    loader.loadArchives(
+        view.entry(),
+        goal.isArchiveRequired,
+        entry -> {
+          updateFirstMiss(entry == null && loader.isAbsenceConfirmed());
+          if (entry == null) {
+            handleMissingArchive(archive);
+          } else if (!scope.isEnded()) {
+            onView.accept(view.withEntry(entry));
+          }
+        });
+  }
+
+  private void updateFirstMiss(boolean isAbsenceConfirmed) {
+    if (!isAbsenceConfirmed) {
+      firstMissNanos = null;
+    } else if (firstMissNanos == null) {
+      firstMissNanos = cluster.getLoop().getNanoTime();
+    }
   }
 
   /** R22: a consumer's query has no timeout, but must not wait silently for a lost archive. */
   private void handleMissingArchive(Archive archive) {
-    long nowNanos = cluster.getLoop().getNanoTime();
-    long startNanos = firstMissNanos == null ? nowNanos : firstMissNanos;
-    firstMissNanos = startNanos;
-    if (nowNanos - startNanos > 2 * cluster.getSettings().operationTimeout().toNanos()
+    if (firstMissNanos != null
+        && cluster.getLoop().getNanoTime() - firstMissNanos
+            > 2 * cluster.getSettings().operationTimeout().toNanos()
         && cluster.getState().mayHaveGivenUpDisk()) {
       scope.fail(
           new ClosedException(

@@ -338,6 +338,8 @@ final class WriterRecovery {
             segment.startSequence() + marker.end(),
             marker.epoch(),
             cluster.getLoop().getRandom().nextInt(2, MAX_ORDINAL_STEP),
-            chooseNextPartition.applyAsInt(segment.partition()));
+            chooseNextPartition.applyAsInt(segment.partition()))
+        .continueUnderHistory(
+            cluster.getLatestHistoryNumber(), segment.startSequence() + marker.end());
   }
 }
