@@ -1,6 +1,6 @@
 # Where the time goes at full size (0.4.1)
 
-Topic: measurements. Date: 2027-01-11. Result: Beside a saturated node, the p99 through a zone's loss is 58 ms instead of 791 ms, and the median is 3.3 ms instead of 5.8. The seconds of the loss and of the return still miss the target.
+Topic: measurements. Date: 2027-01-11. Result: Beside a saturated node, the p99 through a zone's loss is 56 ms instead of 791 ms, and the median is 3.3 to 3.8 ms instead of 5.8. The p99 of 15 ms holds only without a fault.
 
 **Question.** Do writers leave a saturated voter at the customer's full load, which of two placements does so better, and what do the cheaper pushes and loops gain in the median?
 One machine cannot carry 1.2 million records/s, and its `saturated-node` scenario has neither the hosts' pauses nor the cost of their packets.
@@ -63,3 +63,42 @@ Three values are for the median machine, the 90th percentile and the last, durin
 
 **The machines wait for the network, in a few seconds.** With standbys, the p99 of most seconds of the outage is 12 to 19 ms, but it is 70 ms in the second of the takeovers, and 87 ms in that of the return. One such second sets a window's p99.
 It is back at 13 ms one second after the return. The writers leave the saturated node within two seconds, whose p99 is 140 ms. No writer moved in the 30 s before the loss.
+
+## Second set of machines
+
+**Question.** Do the [limits on a failover's bursts](bursts-at-full-size.md) and the placement's corrections remove the slow seconds? The build is c4a8c935. The hosts withheld a mean of 0.02 cores from a node, and at most 0.3.
+
+| Run | Before the loss | Zone a paused | After its return | Last log serves, s | Failed operations | us per record: nodes; library |
+|---|---|---|---|---|---|---|
+| Standbys | 3.8; 9.8 (7.2) | 5.0; **31** (15) | 4.7; **22** (9.0) | 1.8 | 0 | 39; 41 |
+| Standbys, starved and saturated | 3.8; 9.2 (6.6) | 5.2; **56** (42) | 5.4; **21** (9.1) | 2.2 | 1 | 38; 41 |
+| Replay | 3.4; 7.8 (6.2) | 4.6; **43** (31) | 3.8; 15.1 (7.2) | Writable after 1.0; longest replay 5.9 | 0 | 37; 28 |
+| Bare TCP | 1.3; 2.8 (5.3) | 1.4; 3.5 (5.9) | 1.3; 2.6 (4.9) | | | 5.6 |
+
+No run had a violation or a failed append. The failed operation was a snapshot of a resumed member whose successor had fenced its snapshot log.
+
+- The return's second fell from 87-322 ms to 37-41, and the takeovers' from 70-219 ms to 46-125. The worst window of a plain outage did **not** improve, because single paths now set it.
+- The writers left the saturated node within one second, whose p99 was 317 ms.
+- The library's CPU time rose from 35-38 to 41 us with standbys. Whether the changes or the machines cause that is unknown; the replay's rose by 4%, and the load generator's by 7 to 17%.
+- During the loss, the median, 90th-percentile and last writer with standbys had a worst p99 of 28, 54 and 109 ms, and the nodes' loops ran 71%, 79% and 82% of the time.
+
+## Targets
+
+| Target | Result | What stands in the way |
+|---|---|---|
+| p99 of 15 ms or twice the probe before the loss | Met: 7 to 10 ms | |
+| The same during it | Missed: 28 to 64 ms. Three of seven runs are within twice the probe, but only because the product had raised the probe | The second of the takeovers, and episodes of 200 ms on single connections, which no spare copy masks while a zone is down. A second voter per zone would double the nodes' ingress |
+| The same after the return | Replay: 14 and 15.1 ms. Standbys: missed, at 21 to 22 ms in the second set | The return's own second, of about 40 ms |
+| No failures | No append; one operation in seven runs | |
+| Normal within 5 s of the return | Met: 1 s | |
+| Median of twice bare TCP's | Below the 4.4 ms that was set, but bare TCP had 1.3 to 1.6 ms here, so the ratio is 2.1 to 2.9 | A flush wait of about 1 ms and the disk's commit; a shorter wait costs loop time |
+| 25 us per record in the nodes | Missed: 36 to 39, and about 30 once the memory tier is full | The loop takes 20 us for 6,600 frames and 8,000 socket writes per second. The [roofline](node-loop-at-full-size.md) is 12 |
+| 35 us in a member | 35 to 41 | Wake-ups of the writer loop and the callback threads |
+| The last log serves in 2 s | 1.5 to 1.8 s; 2.0 and 2.2 beside a saturated node | |
+
+## One machine
+
+`bench/run-scenario customer-zone-loss --node-capacity 2GiB` ran alternately. The host withheld 90 to 133 s of CPU time in every run, so the 10 to 12 ms of a quiet host were not checked.
+The worst 10 s p99 was 27.9, 24.1 and 20.0 ms for 0.4.0, and 15.2, 19.7 and 22.5 ms for 5b56c6b4.
+
+The first version of `saturated-node` had 15 nodes and 18 writers. Its worst 10 s p99 was 6.4 to 8.2 s with the placement of 0.4.0. The prototype of [the first analysis](saturated-voter.md) had 9.4 s or more, and failed appends in all three runs, two of them on a busy host.

@@ -18,3 +18,18 @@ the outcomes' budget, the limits of owner groups, the small volume's margin, the
 | Client | `SharedFuture` overrides neither `completeAsync` nor `obtrudeValue`. Read-ahead ignores the overhead of tiny records. An unclosed iterator keeps its charge | Reading |
 | Backup | `mergeUploads` has no limit of entries, and a slowly delivered response has no total timeout | Reading |
 | Full volumes | Full nodes of 0.4.0 beside new ones, and five zones | Not run |
+
+## After the work on speed
+
+The fixes that answer the testers of this work have had no tester: the placement's corrections, the verdict on equally slow disks, the limits on a failover's bursts, the resumed writer's history number and the snapshot names of level 7.
+
+| Area | Lead | Evidence |
+|---|---|---|
+| Simulator | The two seeds of `FailingSeedTest` no longer run a rebuild, so they test nothing. They need directed tests | Traces |
+| Placement | With disks 90% busy, a zone's loss caused 16 to 35 moves in 25 s. Some writers stay on a node with 3 to 5% packet loss | Busy machine |
+| Repair | Health took 17 to 35 s after a zone's return, perhaps because repair is now paced | Busy machine |
+| Tails | They probably wait in the topology of KI-560 | Reading |
+| Groups | A failover took 7 to 27 s at a coordinator's round trip of 600 to 1,100 ms. A cancelled move keeps its timer | One sweep; reading |
+| Overload | One of three CPU overloads had a goodput of 80%. With limited links, 4 to 7% fewer records commit than in 0.4.0 | Benchmark |
+| History numbers | Forks, lossy rebuilds and `--accept-unreachable` have not run on real processes | Not run |
+| Start | `ColdStartTest` has two controllers in one of eight seeds | Simulator |

@@ -2,7 +2,7 @@ Superseded in part by [measured-placement](measured-placement.md): writers no lo
 
 # Writers stay on a saturated voter during a zone outage
 
-Topic: capacity. Date: 2027-01-10. Result: Three rules of the placement each block the move. KI-470 is open.
+Topic: capacity. Date: 2027-01-10. Result: Three rules of the placement each blocked the move. The [measured placement](measured-placement.md) replaces them.
 
 Found by a model in the [full-size runs of 0.4.0](full-size-0.4.md). With zone a paused, the seven or eight writers of one node had medians of 130 to 390 ms for the whole outage, and the p99 was 15 s. Another node of that zone stayed empty.
 

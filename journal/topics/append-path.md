@@ -25,3 +25,4 @@
 | [flush-spacing](../flush-spacing.md) | 2027-01-10 | A steady stream flushes every 1.05 to 2 ms instead of on each acknowledgement. That saves about a fifth of the writer's I/O thread for 0.1 to 0.7 ms at the median, and callers that wait for their appends lose nothing | Holds |
 | [handshake-thread](../handshake-thread.md) | 2027-01-10 | With a zone down, the second in which a node receives 3,000 handshakes has a p99 of 6 to 7 ms instead of 10 to 13 | Holds |
 | [append-memory](../append-memory.md) | 2027-01-10 | Queued outcomes share the budget of pending appends, and 50 MiB of stalled batches take 52 MiB of heap instead of 166 MiB | Holds |
+| [node-loop-at-full-size](../node-loop-at-full-size.md) | 2027-01-10 | Nodes no longer rewrite records that fit in memory, which halves their disk writes and lowers the p99 by a third. Acknowledgements precede pushes. The CPU target of 25 us is missed, because wake-ups and socket writes set that cost | Holds |

@@ -53,3 +53,6 @@
 | [moves-between-pausing-nodes](../moves-between-pausing-nodes.md) | 2027-01-10 | Open as KI-494; release 0.4.0 has it too, and its test had passed on one seed | Holds |
 | [slow-senders-block-large-appends](../slow-senders-block-large-appends.md) | 2027-01-10 | Open as KI-467, a regression of the frame reservations, which stay | Holds |
 | [takeover-on-small-full-volume](../takeover-on-small-full-volume.md) | 2027-01-10 | A node whose volume reduces its capacity becomes full early enough for one maximal tail | Holds |
+| [measured-placement](../measured-placement.md) | 2027-01-10 | Writers leave a saturated voter at any loop utilization. KI-470, KI-471 and KI-494 are fixed, KI-380 lasts 4 s instead of 60, and KI-335 is unchanged. Its regressions, KI-540 and KI-541, [were fixed later](placement-limits.md) | Holds |
+| [overload-verdicts-and-goodput](../overload-verdicts-and-goodput.md) | 2027-01-11 | Four causes of KI-570 are fixed; it remains for processors 100 times slower than a core. At four times the capacity, the goodput is 96% or more, except in one run of three with a CPU limit (80%) | Holds |
+| [placement-limits](../placement-limits.md) | 2027-01-11 | KI-540 and KI-541 are fixed, and the loosened fault tests are strict again. Writers avoid a node that looks idle only because its writers have left. KI-542 is open | Holds |

@@ -77,3 +77,4 @@
 | [python-waiting-deletions](../python-waiting-deletions.md) | 2027-01-10 | The client keeps requests beyond 3,000 to itself, and only the gateway ends a deleting writer | Holds |
 | [queued-outcomes-deadlock](../queued-outcomes-deadlock.md) | 2027-01-10 | Outcomes that wait for the callback executor never refuse a log without pending appends | Holds |
 | [read-memory](../read-memory.md) | 2027-01-10 | 3,000 concurrent iterators finish in a heap of 128 MiB, and no stream waits for memory while it holds part of a batch | Holds |
+| [placement-shares](../placement-shares.md) | 2027-01-10 | Reverted. Beside a saturated node [at full size](full-size-0.4.1.md), the p99 was 774 ms, against 58 ms for moving whole threads by measured latency | Holds |

@@ -54,3 +54,6 @@
 | [replaced-instance-keeps-polling](../replaced-instance-keeps-polling.md) | 2027-01-10 | It stops, as the manual says | Holds |
 | [restart-slot-epoch](../restart-slot-epoch.md) | 2027-01-10 | It refuses an epoch that no token can exceed, and a move waits for the raised token | Holds |
 | [restarted-slot-skips-records](../restarted-slot-skips-records.md) | 2027-01-10 | A restart discards the slot's pages and ignores its commits | Holds |
+| [false-loss-of-an-archive](../false-loss-of-an-archive.md) | 2027-01-11 | Fixed. Only answers that a node stores no copy count as a miss | Holds |
+| [history-numbers-level-7](../history-numbers-level-7.md) | 2027-01-10 | Applied again. Readers skip no replacement and keep no lost record in the simulator, and a read checks its start before it takes a history from a view | Holds |
+| [writers-after-a-lost-successor](../writers-after-a-lost-successor.md) | 2027-01-11 | Fixed. A writer's recovery adds the boundary of a new history number, as an open does | Holds |

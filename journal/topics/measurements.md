@@ -31,3 +31,5 @@
 | [zone-loss-first-second](../zone-loss-first-second.md) | 2027-01-10 | Removing four stalls of every writer halved the first second's p99. The worst 10 s p99 of 10.7 ms meets 15 ms, as the earlier code does on a quiet host, but is twice the p99 before the loss, against a target of 1.5 times. G1 and the sliced responses stay | Holds |
 | [figures-0.4](../figures-0.4.md) | 2027-01-10 | Against 0.3.1, the p99 is a quarter lower without faults and half through a zone loss, for a fifth less CPU time. The median and a mass takeover are slower | Holds |
 | [full-size-0.4](../full-size-0.4.md) | 2027-01-10 | With owner groups, writers stay on one saturated voter, and a probe's p99 of 50 to 58 ms becomes 15 to 16 s | Holds |
+| [bursts-at-full-size](../bursts-at-full-size.md) | 2027-01-11 | Two bursts of appends set the p99 during and after a zone's loss, and the client now limits both. On one machine, the p99 of their seconds falls by about two thirds. A node's steady CPU time is about 30 us per record, so the target of 25 is missed | Holds |
+| [full-size-0.4.1](../full-size-0.4.1.md) | 2027-01-11 | Beside a saturated node, the p99 through a zone's loss is 56 ms instead of 791 ms, and the median is 3.3 to 3.8 ms instead of 5.8. The p99 of 15 ms holds only without a fault | Holds |

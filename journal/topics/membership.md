@@ -61,3 +61,4 @@
 | [substitute-without-heap](../substitute-without-heap.md) | 2027-01-10 | The planner ignores the heap, and returns no partition. KI-473 is open | Holds |
 | [trust-disks-lasts](../trust-disks-lasts.md) | 2027-01-10 | An isolated node no longer undoes the command, and from feature level 6 on neither does a restart. KI-342 and KI-16 each keep one narrower case | Holds |
 | [whole-zone-witnesses](../whole-zone-witnesses.md) | 2027-01-10 | A join without a continuous source also needs every node of a majority of zones. That closes KI-343 except for nodes that the restored state lacks or has given up, where no rule can, and it adds one waiting case | Holds |
+| [evidence-for-verdicts](../evidence-for-verdicts.md) | 2027-01-10 | KI-370, KI-381 and both cases of KI-492 are fixed. A symptom counts only if load cannot produce it. Three of 80 random overloads still mark a node (KI-570) | Holds |

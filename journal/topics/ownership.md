@@ -46,3 +46,6 @@
 | [snapshot-triggers](../snapshot-triggers.md) | 2027-01-10 | A snapshot is also due at four closed segments, at a refusal and after ten minutes, and nodes keep reserves for it that end before those for heartbeats | Holds |
 | [snapshots-of-future-dated-logs](../snapshots-of-future-dated-logs.md) | 2027-01-10 | Partly open (KI-436). The snapshot keeps the present time, because both alternatives are worse | Holds |
 | [standby-overtaken-by-truncation](../standby-overtaken-by-truncation.md) | 2027-01-10 | It stays open as KI-450. Handovers and failovers complete, and each costs one load | Holds |
+| [coalesced-pushes](../coalesced-pushes.md) | 2027-01-10 | In one quiet pair of runs, a group's median fell from 7.0 to 4.5 ms, and a member's CPU time from 48.5 to 39.1 us per record | Holds |
+| [member-cpu](../member-cpu.md) | 2027-01-10 | The group's loop takes half the CPU time, and a queued callback of the client a third. The callback threads gained little, and the flush interval stays | Holds |
+| [zone-failover-time](../zone-failover-time.md) | 2027-01-10 | A heartbeat in flight delayed the last eviction by up to 0.6 s, and the opens take most of the rest. New standbys now wait for the takeovers, and a rebalancing reads at a limited rate. The target of 2 s at full size is not shown | Holds |

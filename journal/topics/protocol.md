@@ -46,3 +46,4 @@
 | [connection-losses-add-segments](../connection-losses-add-segments.md) | 2027-01-10 | Each recovery adds a segment. KI-485 is open | Holds |
 | [empty-segments-of-closed-logs](../empty-segments-of-closed-logs.md) | 2027-01-10 | Only a writer or an opener deletes segments. KI-475 is open | Holds |
 | [tombstones-in-zookeeper-outage](../tombstones-in-zookeeper-outage.md) | 2027-01-10 | Tombstones expire only through ZooKeeper. KI-484 is open | Holds |
+| [moves-without-quorum](../moves-without-quorum.md) | 2027-01-10 | 500 logs leave an unreachable voter in 0.8 s instead of never, and a voter of 300 ms in 0.6 s instead of 1.2. No format changes. KI-371 is fixed | Holds |

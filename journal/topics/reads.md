@@ -29,3 +29,4 @@
 | [listing-counts-lost-page](../listing-counts-lost-page.md) | 2027-01-10 | A quorum call counts only the results that its type of response defines | Holds |
 | [readers-on-node-without-heap](../readers-on-node-without-heap.md) | 2027-01-10 | The node treats an absent replica as an idle log. KI-477 is open | Holds |
 | [readers-on-node-without-incoming-peers](../readers-on-node-without-incoming-peers.md) | 2027-01-10 | The node checks only its outgoing connections. KI-478 is open | Holds |
+| [repair-window](../repair-window.md) | 2027-01-10 | On a link of 150 MB/s, the network stage of the p99 after a zone's return falls from 32 to 12 ms. On one of 600 MB/s nothing changes | Holds |

@@ -87,3 +87,5 @@
 | [backup-merge-blocks-uploads](../backup-merge-blocks-uploads.md) | 2027-01-10 | Fixed: bodies above 16 MiB have their own limiter | Holds |
 | [backup-slow-probe](../backup-slow-probe.md) | 2027-01-10 | Fixed: a probe causes a poll timeout only after 10 s or more | Holds |
 | [backup-takeover-permits](../backup-takeover-permits.md) | 2027-01-10 | Open as KI-533: narrowing the permit gained too little | Holds |
+| [backup-misses-a-loss](../backup-misses-a-loss.md) | 2027-01-11 | Open as KI-611 | Holds |
+| [deletion-by-a-lost-entry](../deletion-by-a-lost-entry.md) | 2027-01-11 | Fixed. A writer deletes no segment between a given-up disk and its next commit | Holds |
