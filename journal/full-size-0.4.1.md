@@ -101,4 +101,7 @@ No run had a violation or a failed append. The failed operation was a snapshot o
 `bench/run-scenario customer-zone-loss --node-capacity 2GiB` ran alternately. The host withheld 90 to 133 s of CPU time in every run, so the 10 to 12 ms of a quiet host were not checked.
 The worst 10 s p99 was 27.9, 24.1 and 20.0 ms for 0.4.0, and 15.2, 19.7 and 22.5 ms for 5b56c6b4.
 
+`bench/run-scenario saturated-node` ran alternately too, mostly on a quiet host. The worst 10 s p99 was 7.5 s, 11 s and infinite with the placement of 0.4.0 (75857aba), with 0, 13,872 and 17,117 failed appends.
+With 902b91e7 it was 74, 102 and 158 ms, and no append failed. The second in which the link was limited had 266 to 602 ms. The rest of the outage stayed at 26 to 50 ms apart from two seconds, as it was before the limit.
+
 The first version of `saturated-node` had 15 nodes and 18 writers. Its worst 10 s p99 was 6.4 to 8.2 s with the placement of 0.4.0. The prototype of [the first analysis](saturated-voter.md) had 9.4 s or more, and failed appends in all three runs, two of them on a busy host.

@@ -33,3 +33,6 @@ The fixes that answer the testers of this work have had no tester: the placement
 | Overload | One of three CPU overloads had a goodput of 80%. With limited links, 4 to 7% fewer records commit than in 0.4.0 | Benchmark |
 | History numbers | Forks, lossy rebuilds and `--accept-unreachable` have not run on real processes | Not run |
 | Start | `ColdStartTest` has two controllers in one of eight seeds | Simulator |
+| Placement | `isSlower` trusts the round trip of one poll | Reading |
+| Weaker tests, by review | `SimulatedClient` accepts a needless failure after one second, and `FalseStatementRun` an unverified `needsSkip`. `GivenUpDiskTest` no longer reaches a forgotten epoch. No test has a truncated tail whose archive reads time out. `StarvedNodeScenarioTest` lost the bound of 9 writers with the 70% limit. `UnevenWritersScenarioTest` allows three threads 45 moves | Reading |
+| Controller | KI-571 was found by reading. One attempt at a test, with records of 140 KB, did not show it | Simulator |
